@@ -158,6 +158,23 @@ DEFINITIONS = {
         CREATE VIEW result AS SELECT * FROM public.customers UNION ALL TABLE customers
             UNION ALL TABLE archive.orders UNION ALL TABLE joined;
         ALTER TABLE customers ADD amount int; ALTER TABLE archive.orders ADD amount int""",
+    "natural_join_outside_public_after_add_column": """
+        CREATE SCHEMA archive; CREATE TABLE archive.orders AS SELECT 1 AS id;
+        CREATE TABLE archive.sales AS SELECT 1 AS id, 3 AS amount;
+        CREATE TABLE orders AS SELECT 1 AS id, 4 AS weight;
+        CREATE VIEW result AS SELECT *, archive.orders.id AS order_id
+            FROM ONLY archive.orders NATURAL JOIN archive.sales NATURAL JOIN orders AS o (id, kg);
+        ALTER TABLE archive.orders ADD amount int; ALTER TABLE orders ADD amount int""",
+    "arrays_of_names": """
+        CREATE TYPE stage AS ENUM ('new'); CREATE SCHEMA archive;
+        CREATE TABLE names (types regtype[] DEFAULT '{stage}',
+                            schemas regnamespace[] DEFAULT '{archive}');
+        CREATE VIEW result AS SELECT '{stage[],int4}'::regtype[]::text AS types,
+                                     '{archive}'::regnamespace[]::text AS schemas;
+        ALTER TYPE stage RENAME TO phase""",
+    "name_of_system_table": """
+        CREATE TABLE public.pg_locks AS SELECT 1 AS id;
+        CREATE VIEW result AS TABLE public.pg_locks""",
 }
 
 

@@ -113,7 +113,7 @@ class FromBinder {
                                 const Scope& /*lateral*/) {
     CommonTableEntry* entry = name.schema.empty() ? find_common_table(outer_, name.name) : nullptr;
     if (entry != nullptr) return locate_error(name.position, bind_common_table_scan(*entry));
-    return locate_error(name.position, bind_relation(name, alias.empty() ? name.name : alias));
+    return locate_error(name.position, bind_relation(name, alias));
   }
 
   Result<BoundFrom> bind_source(const ast::DerivedTable& table, const std::string& alias,
@@ -210,11 +210,13 @@ class FromBinder {
     return result;
   }
 
-  Result<BoundFrom> bind_relation(const ast::QualifiedName& name, const std::string& alias) {
+  Result<BoundFrom> bind_relation(const ast::QualifiedName& name,
+                                  const std::string& explicit_alias) {
+    const std::string& alias = explicit_alias.empty() ? name.name : explicit_alias;
     const Relation relation = TRY(state_.context.resolve_visible_relation(name.schema, name.name));
     if (state_.trace != nullptr && state_.current_view == nullptr) {
       state_.trace->relation_names.push_back(
-          {get_relation_id(relation), name.position, !name.schema.empty()});
+          {get_relation_id(relation), name.position, !explicit_alias.empty()});
       state_.trace->namespace_names[name.position] =
           state_.context.catalog->get_namespace_of(relation);
     }

@@ -34,7 +34,7 @@ struct BindingTrace {
   struct RelationName {
     ObjectId id = 0;
     int position = 0;
-    bool is_qualified = false;
+    bool has_alias = false;
   };
 
   // An input: outside views, system tables have only their columns of release 0.1.0.
@@ -54,8 +54,8 @@ struct BindingTrace {
   // By position, the qualified names of the columns that each name and wildcard outside such views
   // stands for.
   std::map<int, std::string> column_references;
-  // The relations that regclass literals name, and the enumerated types that casts and regtype
-  // literals name.
+  // The relations, enumerated types and schemas that regclass, regtype and regnamespace literals
+  // name, and the enumerated types of casts.
   std::vector<ObjectId> named_objects;
   // By position, the name of each type that widens_null_if has given to a call.
   std::map<int, std::string> widened_calls;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/binder/collation.h"
+#include "types/array.h"
 #include "types/comparison.h"
 #include "types/enum_type.h"
 #include "types/key_encoding.h"
@@ -74,17 +75,31 @@ Result<void> infer_parameter_type(StatementState& state, plan::ParameterReferenc
   return {};
 }
 
-void trace_literal(StatementState& state, int position, Type type, const Value& value,
-                   bool depends_on_session) {
-  if (state.trace == nullptr || value.is_null()) return;
-  if (type.id == TypeId::kRegclass) state.trace->named_objects.push_back(value.get_integer());
-  if (type.id == TypeId::kRegtype) {
+// Appends the objects that value names to BindingTrace::named_objects.
+void trace_named_objects(StatementState& state, TypeId type, const Value& value) {
+  if (value.is_null()) return;
+  std::vector<ObjectId>& ids = state.trace->named_objects;
+  if (is_array_type(type)) {
+    for (const Value& element : value.get_array()) {
+      trace_named_objects(state, get_element_type(type), element);
+    }
+  } else if (type == TypeId::kRegclass ||
+             (type == TypeId::kRegnamespace && !is_system_namespace(value.get_integer()))) {
+    ids.push_back(value.get_integer());
+  } else if (type == TypeId::kRegtype) {
     const auto named_type = static_cast<TypeId>(value.get_integer());
     const EnumSchema* schema = is_enum_or_enum_array(named_type)
                                    ? state.context.catalog->find_enum(get_scalar_type(named_type))
                                    : nullptr;
-    if (schema != nullptr) state.trace->named_objects.push_back(schema->id);
+    if (schema != nullptr) ids.push_back(schema->id);
   }
+}
+
+void trace_literal(StatementState& state, int position, Type type, const Value& value,
+                   bool depends_on_session) {
+  if (state.trace == nullptr || value.is_null()) return;
+  const std::size_t object_count = state.trace->named_objects.size();
+  trace_named_objects(state, type.id, value);
   if (state.current_view != nullptr || position == 0) return;
   BindingTrace::Literal& literal = state.trace->literals[position] = {.type = type};
   if (type.id == TypeId::kRegclass) literal.relation_id = value.get_integer();
@@ -92,7 +107,9 @@ void trace_literal(StatementState& state, int position, Type type, const Value& 
   const bool depends_on_search_path =
       (type.id == TypeId::kRegclass || type.id == TypeId::kRegtype) &&
       !std::ranges::equal(state.context.get_search_path(), kStoredSearchPath);
-  if (depends_on_session || depends_on_search_path) {
+  const bool is_name_array =
+      is_array_type(type.id) && state.trace->named_objects.size() > object_count;
+  if (depends_on_session || depends_on_search_path || is_name_array) {
     const StoredSqlScope scope(state.context);
     literal.absolute_text = format_value(type.id, value, state.context.evaluation);
   }
@@ -107,7 +124,13 @@ Result<Value> convert_literal(StatementState& state, const Value& literal, int p
   const bool is_object_name = type.id == TypeId::kRegclass;
   const bool depends_on_session =
       !is_object_name && cast.get_volatility() != Volatility::kImmutable && !literal.is_null();
-  trace_literal(state, position, type, value, depends_on_session);
+  // A stored literal keeps the digits that the precision of type rounds, because type can change.
+  const bool is_rounded = state.trace != nullptr && depends_on_session && type.typmod != kNoTypmod;
+  trace_literal(state, position, type,
+                is_rounded
+                    ? TRY(parse_text({type.id}, literal.get_string(), state.context.evaluation))
+                    : value,
+                depends_on_session);
   return value;
 }
 

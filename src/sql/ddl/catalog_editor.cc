@@ -67,7 +67,11 @@ Result<ObjectId> CatalogEditor::resolve_user_namespace(std::string_view name) co
 Result<std::optional<ObjectId>> CatalogEditor::allocate_relation_id(const ast::QualifiedName& name,
                                                                     bool if_not_exists) {
   const ObjectId namespace_id = TRY(resolve_user_namespace(name.schema));
-  if (!TRY(check_name_in(namespace_id, name.name, if_not_exists))) return std::nullopt;
+  // A backup qualifies each name, and can be older than the system table that has it now.
+  const bool is_unused =
+      !name.schema.empty() && !get_catalog().find_relation(name.schema, name.name);
+  if (!is_unused && !TRY(check_name_in(namespace_id, name.name, if_not_exists)))
+    return std::nullopt;
   return allocate_member_id(namespace_id);
 }
 

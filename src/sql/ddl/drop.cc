@@ -70,6 +70,18 @@ class ObjectDropper {
     return editor_.put_object(std::move(table));
   }
 
+  Result<void> drop_naming_expressions(ObjectId id, std::string_view description) {
+    const absl::Cleanup leave_level = [this] { --depth_; };
+    if (++depth_ > kMaxDepth) {
+      return make_error(ErrorCode::kStatementTooComplex,
+                        "the drop cascades through a chain of more than {} indexes", kMaxDepth);
+    }
+    for (const TableSchema* table : editor_.get_catalog().list_objects<TableSchema>()) {
+      if (!targets_.contains(table->id)) TRY(drop_expressions(*table, id, description));
+    }
+    return {};
+  }
+
  private:
   // owner_id is the relation that the dependent is, or is a part of.
   Result<void> check_dependent(ObjectId owner_id, std::string_view dependent,
@@ -151,23 +163,20 @@ class ObjectDropper {
     return drop_naming_expressions(id, description);
   }
 
-  Result<void> drop_naming_expressions(ObjectId id, std::string_view description) {
-    const absl::Cleanup leave_level = [this] { --depth_; };
-    if (++depth_ > kMaxDepth) {
-      return make_error(ErrorCode::kStatementTooComplex,
-                        "the drop cascades through a chain of more than {} indexes", kMaxDepth);
-    }
-    for (const TableSchema* table : editor_.get_catalog().list_objects<TableSchema>()) {
-      if (!targets_.contains(table->id)) TRY(drop_expressions(*table, id, description));
-    }
-    return {};
+  Result<bool> names_object(std::string_view sql, ObjectId id) {
+    const Catalog& catalog = editor_.get_catalog();
+    const bool is_relation = id != kPublicNamespaceId &&
+                             catalog.find_object<NamespaceSchema>(id) == nullptr &&
+                             catalog.find_object<EnumSchema>(id) == nullptr;
+    return is_relation ? names_relation(catalog, sql, id)
+                       : names_type_or_namespace(editor_.get_context(), sql, id);
   }
 
   Result<void> drop_expressions(const TableSchema& table, ObjectId id,
                                 std::string_view description) {
     const auto is_dependent = [&](std::string_view sql, std::string_view kind,
                                   std::string_view name) -> Result<bool> {
-      if (!TRY(names_relation(editor_.get_catalog(), sql, id))) return false;
+      if (!TRY(names_object(sql, id))) return false;
       TRY(check_dependent(table.id, fmt::format("{} {} of table {}", kind, name, table.name),
                           description));
       return true;
@@ -309,6 +318,11 @@ Result<void> drop_dependent_views(CatalogEditor& editor, ObjectId id, std::strin
                                   bool cascades) {
   return ObjectDropper(editor, cascades)
       .drop_views(list_dependent_views(editor.get_catalog(), id), description);
+}
+
+Result<void> drop_dependent_expressions(CatalogEditor& editor, ObjectId id,
+                                        std::string_view description, bool cascades) {
+  return ObjectDropper(editor, cascades).drop_naming_expressions(id, description);
 }
 
 Result<void> drop_constraint(CatalogEditor& editor, ConstraintId constraint, bool cascades) {

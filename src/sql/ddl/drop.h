@@ -19,6 +19,10 @@ Result<void> drop_relations_with_dependents(CatalogEditor& editor, std::span<con
 Result<void> drop_dependent_views(CatalogEditor& editor, ObjectId id, std::string_view description,
                                   bool cascades);
 
+// Removes the defaults, CHECK constraints and indexes that name the enumerated type or schema id.
+Result<void> drop_dependent_expressions(CatalogEditor& editor, ObjectId id,
+                                        std::string_view description, bool cascades);
+
 // Removes an index, CHECK constraint or foreign key. Removing a primary key rewrites the table.
 Result<void> drop_constraint(CatalogEditor& editor, ConstraintId constraint, bool cascades);
 

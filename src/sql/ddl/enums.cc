@@ -110,11 +110,8 @@ Result<void> drop_enum(CatalogEditor& editor, const EnumSchema& schema, bool cas
   TRY(drop_dependent_views(editor, schema.id, "type " + schema.name, cascades));
   for (const TableSchema* old_table : editor.get_catalog().list_objects<TableSchema>()) {
     TRY(drop_columns(editor, old_table->id, schema, cascades));
-    TableSchema table = editor.get_table(old_table->id);
-    if (TRY(rename_casts(editor.get_context(), table, schema, "text"))) {
-      return make_dependency_error(schema, "an expression of table " + table.name);
-    }
   }
+  TRY(drop_dependent_expressions(editor, schema.id, "type " + schema.name, cascades));
   return editor.erase_object(schema.id);
 }
 
@@ -175,7 +172,8 @@ Result<void> rename_enum(CatalogEditor& editor, const ast::RenameEnum& statement
       changed_tables.push_back(std::move(table));
     }
   }
-  TRY(put_renamed_object(editor, schema.id, schema));
+  TRY(put_renamed_object(editor, schema.id, schema,
+                         format_qualified_name(catalog.get_namespace_of(schema.id), schema.name)));
   for (TableSchema& table : changed_tables) {
     TRY(editor.put_object(std::move(table)));
   }

@@ -25,6 +25,9 @@ Result<void> drop_namespace(CatalogEditor& editor, ObjectId id, bool cascades) {
   for (const ObjectId enum_id : enum_ids) {
     TRY(drop_enum(editor, *catalog.find_object<EnumSchema>(enum_id), cascades));
   }
+  const std::string description = fmt::format("schema {}", catalog.get_namespace_name(id));
+  TRY(drop_dependent_views(editor, id, description, cascades));
+  TRY(drop_dependent_expressions(editor, id, description, cascades));
   if (id == kPublicNamespaceId) TRY(editor.set_option({}, kDroppedPublicOptionName, ""));
   return editor.erase_object(id);
 }

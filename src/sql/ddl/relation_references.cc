@@ -52,7 +52,7 @@ Result<void> rename_in_tables(CatalogEditor& editor, ObjectId relation_id,
     TableSchema table = *old_table;
     bool is_changed = false;
     for (std::string* sql : list_stored_expressions(table)) {
-      ast::Expression root = TRY(parse_expression(*sql));
+      ast::Expression root = TRY(parse_stored_expression(*sql));
       const std::vector<std::string*> names = find_references(catalog, root, relation_id);
       if (names.empty()) continue;
       for (std::string* name : names) {
@@ -87,7 +87,7 @@ Result<const SequenceSchema*> find_default_sequence(const Catalog& catalog,
 Result<std::vector<ObjectId>> list_named_relations(const Catalog& catalog, std::string_view sql) {
   std::vector<ObjectId> ids;
   if (sql.empty()) return ids;
-  ast::Expression root = TRY(parse_expression(sql));
+  ast::Expression root = TRY(parse_stored_expression(sql));
   for (const std::string* name : find_relation_names(root)) {
     if (const Result<Relation> relation = resolve_relation_text(catalog, *name))
       ids.push_back(get_relation_id(*relation));

@@ -58,6 +58,19 @@ Result<void> apply_range_options(const ast::SequenceOptions& options, bool is_ne
   return check_within("MINVALUE", sequence.minimum, {range.minimum, sequence.maximum - 1});
 }
 
+// pg_dump names an identity sequence and writes its bounds, but not the type that ALTER SEQUENCE
+// has given it.
+Type choose_sequence_type(Type column_type, const ast::SequenceOptions& options) {
+  const Result<IntegerRange> range = get_type_range(column_type);
+  if (!range || options.name.name.empty()) return column_type;
+  for (const std::optional<std::int64_t>& value :
+       {options.start, options.minimum.value_or(std::nullopt),
+        options.maximum.value_or(std::nullopt)}) {
+    if (value && (*value < range->minimum || *value > range->maximum)) return {TypeId::kInt8};
+  }
+  return column_type;
+}
+
 Result<bool> is_identity_sequence(const Catalog& catalog, const SequenceSchema& sequence) {
   // Only the options of an identity column can apply to a new sequence that has an owner.
   if (sequence.counter_key.empty()) return sequence.owner_table_id != 0;
@@ -129,6 +142,7 @@ Result<void> alter_sequence(CatalogEditor& editor, const ast::AlterSequence& sta
 
 Result<void> create_column_sequence(CatalogEditor& editor, const TableSchema& table,
                                     ColumnSchema& column, ast::SequenceOptions options) {
+  const Type type = choose_sequence_type(column.type, options);
   const auto [namespace_name, name, position] = std::exchange(options.name, {});
   const Catalog& catalog = editor.get_catalog();
   if (!namespace_name.empty()) TRY(check_same_namespace(catalog, namespace_name, table));
@@ -139,7 +153,7 @@ Result<void> create_column_sequence(CatalogEditor& editor, const TableSchema& ta
   SequenceSchema sequence{
       .id = TRY(editor.allocate_member_id(catalog.get_namespace_id_of(table.id))),
       .name = name.empty() ? editor.generate_name(table, column.name, "seq") : name,
-      .type = column.type,
+      .type = type,
       .owner_table_id = table.id,
       .owner_column_id = column.id};
   column.default_sql = TRY(format_nextval_call(catalog.get_namespace_of(table.id), sequence.name));

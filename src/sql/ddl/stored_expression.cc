@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <vector>
 
@@ -56,7 +57,7 @@ Result<void> freeze_literals(StatementContext& context, ast::Expression& express
       traced == trace.literals.end()) {
     return {};
   }
-  if (const auto constructor = TRY(expand_relation_array(context, traced->second))) {
+  if (const auto constructor = TRY(expand_name_array(traced->second))) {
     expression = TRY(parse_expression(*constructor));
     return {};
   }
@@ -148,6 +149,44 @@ std::map<int, TypeId> list_conversions(const BindingTrace& trace) {
   return types;
 }
 
+// Returns whether PostgreSQL converts operand operand_index of expression to the type in which it
+// is used, even if the two types have common operators.
+bool converts_operand(const ast::Expression& expression, std::size_t operand_index) {
+  using enum ast::Construct;
+  if (const auto* call = std::get_if<ast::OperatorCall>(&expression.node)) {
+    return call->name == "%" || call->name == "&" || call->name == "|" || call->name == "#";
+  }
+  if (const auto* construct = std::get_if<ast::Construct>(&expression.node)) {
+    return *construct == kCoalesce || *construct == kGreatest || *construct == kLeast ||
+           *construct == kArray;
+  }
+  if (const auto* choice = std::get_if<ast::Case>(&expression.node)) {
+    const bool is_then_value = operand_index > 0 && (operand_index % 2 == 0) == choice->has_subject;
+    return is_then_value || operand_index + 1 == expression.operands.size();
+  }
+  return std::holds_alternative<ast::FunctionCall>(expression.node);
+}
+
+// Adds to types, by position, the implicit conversion of each such operand that reads the column
+// column_name. Returns whether expression reads it.
+bool collect_operand_conversions(const ast::Expression& expression, std::string_view column_name,
+                                 const BindingTrace& trace, std::map<int, TypeId>& types) {
+  const auto* reference = std::get_if<ast::ColumnReference>(&expression.node);
+  bool reads_column = reference != nullptr && reference->column == column_name;
+  for (std::size_t index = 0; index < expression.operands.size(); ++index) {
+    const ast::Expression& operand = expression.operands[index];
+    if (!collect_operand_conversions(operand, column_name, trace, types)) continue;
+    reads_column = true;
+    const auto casts = trace.implicit_casts.find(operand.position);
+    if (casts == trace.implicit_casts.end() || !converts_operand(expression, index)) continue;
+    for (const auto& [source, target] : casts->second) {
+      if (source != target && have_common_operators(source, target))
+        types[operand.position] = target;
+    }
+  }
+  return reads_column;
+}
+
 // Casts each operand whose position is in types, unless it already has a cast.
 void add_operand_casts(const Catalog& catalog, const std::map<int, TypeId>& types,
                        ast::Expression& expression) {
@@ -160,38 +199,97 @@ void add_operand_casts(const Catalog& catalog, const std::map<int, TypeId>& type
   }
 }
 
-// Returns whether literal, the operand of a cast to regtype, has named the type of schema.
-bool rename_type_literal(StatementContext& context, ast::Literal& literal, const EnumSchema& schema,
-                         std::string_view new_name) {
-  if (literal.kind != ast::Literal::Kind::kString) return false;
+constexpr std::array kNameTypes = {TypeId::kRegclass, TypeId::kRegtype, TypeId::kRegnamespace};
+
+// Returns the text of the string literal that expression casts to type, or nullptr.
+std::string* find_cast_literal(ast::Expression& expression, TypeId type, bool is_array = false) {
+  const auto* cast = std::get_if<ast::Cast>(&expression.node);
+  if (cast == nullptr || cast->type.name != get_type_info(type).name ||
+      cast->type.is_array != is_array)
+    return nullptr;
+  auto* literal = std::get_if<ast::Literal>(&expression.operands[0].node);
+  return literal != nullptr && literal->kind == ast::Literal::Kind::kString ? &literal->text
+                                                                            : nullptr;
+}
+
+// Returns the value of expression if it is a valid literal of type, one of kNameTypes.
+std::optional<std::int64_t> resolve_name_literal(StatementContext& context,
+                                                 ast::Expression& expression, TypeId type) {
+  const std::string* text = find_cast_literal(expression, type);
+  if (text == nullptr) return std::nullopt;
   const StoredSqlScope scope(context);
-  const Result<Value> value = parse_text({TypeId::kRegtype}, literal.text, context.evaluation);
+  const Result<Value> value = parse_text({type}, *text, context.evaluation);
+  return value ? std::optional(value->get_integer()) : std::nullopt;
+}
+
+// Returns whether expression is a cast or a regtype literal that has named the type of schema.
+bool rename_type_reference(StatementContext& context, ast::Expression& expression,
+                           const EnumSchema& schema, std::string_view new_name) {
+  auto* cast = std::get_if<ast::Cast>(&expression.node);
+  if (cast == nullptr) return false;
+  const std::string_view namespace_name = context.catalog->get_namespace_of(schema.id);
+  if (cast->type.schema == get_stored_qualifier(namespace_name) && cast->type.name == schema.name) {
+    cast->type.name = new_name;
+    return true;
+  }
+  const std::optional<std::int64_t> value =
+      resolve_name_literal(context, expression, TypeId::kRegtype);
   if (!value) return false;
-  const auto type = static_cast<TypeId>(value->get_integer());
+  const auto type = static_cast<TypeId>(*value);
   if (!is_enum_or_enum_array(type) || get_scalar_type(type) != schema.type) return false;
-  literal.text =
-      fmt::format("{}.{}{}", quote_identifier(context.catalog->get_namespace_of(schema.id)),
-                  quote_identifier(new_name), type == schema.type ? "" : "[]");
+  *find_cast_literal(expression, TypeId::kRegtype) =
+      format_qualified_name(namespace_name, new_name) + (type == schema.type ? "" : "[]");
   return true;
 }
 
 }  // namespace
 
-Result<std::optional<std::string>> expand_relation_array(StatementContext& context,
-                                                         const BindingTrace::Literal& literal) {
-  if (!is_array_type(literal.type.id) || get_element_type(literal.type.id) != TypeId::kRegclass ||
-      !literal.absolute_text) {
-    return std::nullopt;
-  }
+Result<std::optional<std::string>> expand_name_array(const BindingTrace::Literal& literal) {
+  if (!is_array_type(literal.type.id) || !literal.absolute_text) return std::nullopt;
+  const TypeId type = get_element_type(literal.type.id);
+  if (std::ranges::count(kNameTypes, type) == 0) return std::nullopt;
   const Value names =
-      TRY(parse_text({TypeId::kTextArray}, *literal.absolute_text, context.evaluation));
+      TRY(parse_text({TypeId::kTextArray}, *literal.absolute_text, EvaluationContext()));
   std::vector<std::string> elements;
   for (const Value& name : names.get_array()) {
-    elements.push_back((name.is_null() ? "NULL" : quote_string_literal(name.get_string())) +
-                       "::regclass");
+    elements.push_back(
+        fmt::format("{}::{}", name.is_null() ? "NULL" : quote_string_literal(name.get_string()),
+                    get_type_info(type).name));
   }
   if (elements.empty()) return std::nullopt;
   return fmt::format("(ARRAY[{}])", fmt::join(elements, ", "));
+}
+
+Result<ast::Expression> parse_stored_expression(std::string_view sql) {
+  ast::Expression root = TRY(parse_expression(sql));
+  std::vector<std::pair<ast::Expression*, BindingTrace::Literal>> arrays;
+  visit_expressions(root, [&](ast::Expression& expression) {
+    for (const TypeId type : kNameTypes) {
+      if (const std::string* text = find_cast_literal(expression, type, /*is_array=*/true)) {
+        arrays.push_back({&expression.operands.front(),
+                          {.type = {*find_array_type(type)}, .absolute_text = *text}});
+      }
+    }
+  });
+  for (const auto& [expression, literal] : arrays) {
+    if (const auto constructor = TRY(expand_name_array(literal)))
+      *expression = TRY(parse_expression(*constructor));
+  }
+  return root;
+}
+
+Result<bool> names_type_or_namespace(StatementContext& context, std::string_view sql,
+                                     ObjectId object_id) {
+  if (sql.empty()) return false;
+  const auto* schema = context.catalog->find_object<EnumSchema>(object_id);
+  ast::Expression root = TRY(parse_stored_expression(sql));
+  bool is_named = false;
+  visit_expressions(root, [&](ast::Expression& expression) {
+    is_named |= schema != nullptr
+                    ? rename_type_reference(context, expression, *schema, schema->name)
+                    : resolve_name_literal(context, expression, TypeId::kRegnamespace) == object_id;
+  });
+  return is_named;
 }
 
 void visit_expressions(ast::Expression& expression,
@@ -349,9 +447,10 @@ Result<std::string> freeze_column_casts(StatementContext& context, const TableSc
   if (types.empty()) return std::string(sql);
   std::map<int, TypeId> other_types = list_conversions(trace);
   std::erase_if(other_types, [&](const auto& entry) { return types.contains(entry.first); });
-  std::erase_if(types, [&](const auto& entry) {
-    return entry.second == new_type || have_common_operators(old_type, entry.second);
-  });
+  std::erase_if(types,
+                [&](const auto& entry) { return have_common_operators(old_type, entry.second); });
+  collect_operand_conversions(root, table.columns[column_index].name, trace, types);
+  std::erase_if(types, [&](const auto& entry) { return entry.second == new_type; });
   types.merge(other_types);
   if (types.empty()) return std::string(sql);
   add_operand_casts(*context.catalog, types, root);
@@ -373,19 +472,10 @@ Result<std::string> freeze_interval_default(StatementContext& context, const Col
 
 Result<std::string> rename_type_references(StatementContext& context, std::string_view sql,
                                            const EnumSchema& schema, std::string_view new_name) {
-  const std::string qualifier = get_stored_qualifier(context.catalog->get_namespace_of(schema.id));
-  ast::Expression root = TRY(parse_expression(sql));
+  ast::Expression root = TRY(parse_stored_expression(sql));
   bool is_changed = false;
   visit_expressions(root, [&](ast::Expression& expression) {
-    auto* cast = std::get_if<ast::Cast>(&expression.node);
-    if (cast == nullptr) return;
-    auto* literal = std::get_if<ast::Literal>(&expression.operands[0].node);
-    if (cast->type.schema == qualifier && cast->type.name == schema.name) {
-      cast->type.name = new_name;
-      is_changed = true;
-    } else if (literal != nullptr && cast->type.name == "regtype" && !cast->type.is_array) {
-      is_changed |= rename_type_literal(context, *literal, schema, new_name);
-    }
+    is_changed |= rename_type_reference(context, expression, schema, new_name);
   });
   return is_changed ? format_expression(root) : std::string(sql);
 }

@@ -12,10 +12,17 @@
 
 namespace quorate {
 
-// For a regclass[] literal, returns an ARRAY constructor of regclass literals, each of which
-// follows its relation.
-Result<std::optional<std::string>> expand_relation_array(StatementContext& context,
-                                                         const BindingTrace::Literal& literal);
+// For a regclass[], regtype[] or regnamespace[] literal, returns an ARRAY constructor of literals,
+// each of which follows its object.
+Result<std::optional<std::string>> expand_name_array(const BindingTrace::Literal& literal);
+
+// Parses stored SQL, and expands those arrays, which earlier releases stored as one literal.
+Result<ast::Expression> parse_stored_expression(std::string_view sql);
+
+// Returns whether a cast or literal in sql, which may be empty, names the enumerated type or the
+// schema object_id.
+Result<bool> names_type_or_namespace(StatementContext& context, std::string_view sql,
+                                     ObjectId object_id);
 
 // Calls visit for expression and each of its descendants.
 void visit_expressions(ast::Expression& expression,

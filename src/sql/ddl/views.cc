@@ -86,27 +86,31 @@ std::string freeze_names(std::string_view sql, BindingTrace trace) {
 }
 
 // Makes literals such as 'today' mean the same to every later session.
-Result<std::string> freeze_literals(StatementContext& context, std::string_view sql,
-                                    const BindingTrace& trace) {
+Result<std::string> freeze_literals(std::string_view sql, const BindingTrace& trace) {
   std::map<int, std::string> replacements;
   for (const auto& [position, literal] : trace.literals) {
     if (!literal.absolute_text) continue;
-    const std::optional<std::string> constructor = TRY(expand_relation_array(context, literal));
+    const std::optional<std::string> constructor = TRY(expand_name_array(literal));
     // Like a literal, and unlike ARRAY, an operator does not name its result column.
-    replacements.emplace(position, constructor
-                                       ? fmt::format("({} || NULL::regclass[])", *constructor)
-                                       : quote_string_literal(*literal.absolute_text));
+    replacements.emplace(position, constructor ? fmt::format("({} || NULL::{})", *constructor,
+                                                             format_type(literal.type))
+                                               : quote_string_literal(*literal.absolute_text));
   }
   return replace_string_tokens(sql, replacements);
 }
 
 Result<ViewSchema> rename_in_literals(StatementContext& context, ViewSchema view,
-                                      ObjectId relation_id, std::string_view new_literal) {
+                                      ObjectId object_id, std::string_view new_literal) {
   const StoredSqlScope scope(context);
   const BindingTrace trace = TRY(trace_query(context, view.sql, &view));
+  const auto* schema = context.catalog->find_object<EnumSchema>(object_id);
   std::map<int, std::string> values;
   for (const auto& [position, literal] : trace.literals) {
-    if (literal.relation_id == relation_id) values.emplace(position, new_literal);
+    if (literal.relation_id == object_id) values.emplace(position, new_literal);
+    if (schema == nullptr) continue;
+    if (literal.named_type == schema->type) values.emplace(position, new_literal);
+    if (literal.named_type == TRY(find_array_type(schema->type)))
+      values.emplace(position, std::string(new_literal) + "[]");
   }
   view.sql = replace_string_literals(view.sql, values);
   return view;
@@ -155,7 +159,7 @@ Result<void> create_view(CatalogEditor& editor, const ast::CreateView& statement
   view.sql = freeze_names(statement.query_sql,
                           TRY(trace_query(editor.get_context(), statement.query_sql, &limits)));
   const BindingTrace trace = TRY(trace_query(editor.get_context(), view.sql, &limits));
-  view.sql = TRY(freeze_literals(editor.get_context(), view.sql, trace));
+  view.sql = TRY(freeze_literals(view.sql, trace));
   {
     const StoredSqlScope scope(editor.get_context());
     view.dependencies = TRY(trace_query(editor.get_context(), view.sql, &limits)).named_objects;

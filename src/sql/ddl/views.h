@@ -33,7 +33,7 @@ Result<std::vector<const ViewSchema*>> list_primary_key_views(CatalogEditor& edi
 
 // Stores a relation in which something was renamed. Views are stored as SQL, so this fails with
 // kFeatureNotSupported if a name in one of them would be unresolved or resolve differently. If the
-// relation id itself was renamed, new_literal replaces the regclass literals that name it.
+// relation or type id itself was renamed, new_literal replaces the literals that name it.
 Result<void> put_renamed_object(CatalogEditor& editor, ObjectId id, CatalogObject object,
                                 std::string_view new_literal = {});
 

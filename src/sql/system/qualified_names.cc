@@ -50,48 +50,31 @@ Result<TracedQuery> trace_view_query(StatementContext& context, std::string_view
   return query;
 }
 
+// Returns the position of keyword if it is the last token before position.
+std::optional<int> find_preceding_keyword(std::string_view sql, int position,
+                                          absl::string_view keyword) {
+  const absl::string_view prefix =
+      absl::StripTrailingAsciiWhitespace(absl::string_view(sql.data(), position - 1));
+  if (!absl::EndsWithIgnoreCase(prefix, keyword)) return std::nullopt;
+  return static_cast<int>(prefix.size() - keyword.size()) + 1;
+}
+
 // Replaces the keyword of each TABLE command, whose wildcard has no position, with SELECT * FROM.
 std::string expand_table_commands(std::string_view sql, const BindingTrace& trace) {
   std::map<int, std::string> replacements;
   for (const BindingTrace::RelationName& name : trace.relation_names) {
-    absl::string_view prefix(sql.data(), name.position - 1);
-    const auto remove_keyword = [&](absl::string_view keyword) {
-      prefix = absl::StripTrailingAsciiWhitespace(prefix);
-      if (!absl::EndsWithIgnoreCase(prefix, keyword)) return false;
-      prefix.remove_suffix(keyword.size());
-      return true;
-    };
-    remove_keyword("ONLY");
-    if (remove_keyword("TABLE"))
-      replacements[static_cast<int>(prefix.size()) + 1] = "SELECT * FROM";
+    const int start = find_preceding_keyword(sql, name.position, "ONLY").value_or(name.position);
+    if (const std::optional<int> position = find_preceding_keyword(sql, start, "TABLE"))
+      replacements[*position] = "SELECT * FROM";
   }
   return replace_column_references(sql, replacements);
 }
 
-// Removes the qualifier of each relation in public, unless a common table would capture a name.
-std::string remove_qualifiers(StatementContext& context, const ViewSchema& view,
-                              const std::string& sql, const BindingTrace& trace) {
+// Returns, by position, the replacements that turn each relation which has gained columns since the
+// creation of view into a subquery of its old columns.
+std::map<int, std::string> format_old_relations(const Catalog& catalog, const ViewSchema& view,
+                                                std::string_view sql, const BindingTrace& trace) {
   std::map<int, std::string> replacements;
-  for (const BindingTrace::RelationName& name : trace.relation_names) {
-    const std::optional<RelationEntry> relation = find_relation_entry(*context.catalog, name.id);
-    if (relation && name.is_qualified && relation->namespace_name == kPublicNamespace)
-      replacements[name.position] = quote_identifier(relation->name);
-  }
-  const std::string new_sql = replace_column_references(sql, replacements);
-  const Result<TracedQuery> query = trace_view_query(context, new_sql, &view);
-  constexpr auto kId = &BindingTrace::RelationName::id;
-  return query &&
-                 std::ranges::equal(query->trace.relation_names, trace.relation_names, {}, kId, kId)
-             ? new_sql
-             : sql;
-}
-
-// For each relation that has gained columns since the creation of view, returns a common table that
-// has the name of the relation and only its old columns.
-Result<std::map<ObjectId, std::string>> format_old_relations(const Catalog& catalog,
-                                                             const ViewSchema& view,
-                                                             const BindingTrace& trace) {
-  std::map<ObjectId, std::string> definitions;
   for (const BindingTrace::RelationName& name : trace.relation_names) {
     const auto dependency = std::ranges::find(view.dependencies, name.id);
     const std::optional<RelationEntry> relation = find_relation_entry(catalog, name.id);
@@ -101,17 +84,33 @@ Result<std::map<ObjectId, std::string>> format_old_relations(const Catalog& cata
         columns, view.column_id_limits[dependency - view.dependencies.begin()], {},
         &ColumnSchema::id);
     if (first_new == columns.end()) continue;
-    if (name.is_qualified) {
-      return make_error(
-          ErrorCode::kFeatureNotSupported,
-          R"(dumping view "{}", whose meaning column "{}" would change, is not supported: recreate it)",
-          view.name, first_new->name);
-    }
-    definitions[name.id] = fmt::format(
-        "{} AS NOT MATERIALIZED (SELECT {} FROM {})", quote_identifier(relation->name),
-        format_column_names({columns.begin(), first_new}), format_relation_id(catalog, name.id));
+    if (const std::optional<int> position = find_preceding_keyword(sql, name.position, "ONLY"))
+      replacements[*position] = "";
+    replacements[name.position] =
+        fmt::format("(SELECT {} FROM {}) {}", format_column_names({columns.begin(), first_new}),
+                    format_relation_id(catalog, name.id),
+                    name.has_alias ? "" : quote_identifier(relation->name));
   }
-  return definitions;
+  return replacements;
+}
+
+Result<std::string> hide_new_columns(StatementContext& context, const ViewSchema& view,
+                                     std::string_view sql, const BindingTrace& trace) {
+  std::map<int, std::string> replacements =
+      format_old_relations(*context.catalog, view, sql, trace);
+  // The column of a subquery cannot be qualified by a schema, which these replacements remove.
+  const Result<TracedQuery> expanded =
+      trace_view_query(context, replace_column_references(sql, trace.column_references), &view);
+  if (expanded && expanded->trace.used_slots == trace.used_slots) {
+    replacements.insert(trace.column_references.begin(), trace.column_references.end());
+  }
+  std::string new_sql = replace_column_references(sql, replacements);
+  if (trace_view_query(context, new_sql, nullptr)) return new_sql;
+  // GROUP BY cannot rely on the primary key of a table that a subquery has replaced.
+  return make_error(
+      ErrorCode::kFeatureNotSupported,
+      R"(dumping view "{}", whose meaning a new column would change, is not supported: recreate it)",
+      view.name);
 }
 
 }  // namespace
@@ -148,7 +147,7 @@ std::string format_visible_type(const StatementContext& context, Type type) {
 Result<std::string> format_visible_expression(const StatementContext& context,
                                               std::string_view sql) {
   if (sql.empty() || can_read_stored_sql(context)) return std::string(sql);
-  ast::Expression root = TRY(parse_expression(sql));
+  ast::Expression root = TRY(parse_stored_expression(sql));
   visit_expressions(root, [&](ast::Expression& expression) {
     auto* cast = std::get_if<ast::Cast>(&expression.node);
     if (cast == nullptr) return;
@@ -188,7 +187,6 @@ Result<std::string> format_view_query(StatementContext& context, const ViewSchem
   if (sql.find("--") != std::string::npos) sql += '\n';
   query = TRY(trace_view_query(context, sql, &view));
 
-  std::map<ObjectId, std::string> old_relations;
   const auto has_same_meaning = [&](std::string_view text) {
     const Result<TracedQuery> current = trace_view_query(context, text, nullptr);
     return current && current->trace.used_slots == query.trace.used_slots;
@@ -196,38 +194,19 @@ Result<std::string> format_view_query(StatementContext& context, const ViewSchem
   if (!has_same_meaning(sql)) {
     sql = expand_table_commands(sql, query.trace);
     query = TRY(trace_view_query(context, sql, &view));
-    if (std::string expanded = replace_column_references(sql, query.trace.column_references);
-        has_same_meaning(expanded)) {
-      sql = std::move(expanded);
-      query = TRY(trace_view_query(context, sql, &view));
-    } else {
-      sql = remove_qualifiers(context, view, sql, query.trace);
-      query = TRY(trace_view_query(context, sql, &view));
-      old_relations = TRY(format_old_relations(*context.catalog, view, query.trace));
-    }
+    std::string expanded = replace_column_references(sql, query.trace.column_references);
+    sql = has_same_meaning(expanded) ? std::move(expanded)
+                                     : TRY(hide_new_columns(context, view, sql, query.trace));
+    query = TRY(trace_view_query(context, sql, &view));
   }
   for (const BindingTrace::RelationName& name : query.trace.relation_names) {
-    if (name.id < kFirstUserObjectId || old_relations.contains(name.id)) {
-      query.trace.namespace_names.erase(name.position);
-    }
+    if (name.id < kFirstUserObjectId) query.trace.namespace_names.erase(name.position);
   }
   sql = qualify_names(sql, query.trace.namespace_names);
-  if (old_relations.empty() && std::ranges::equal(query.columns, view.columns, {},
-                                                  &ResultColumn::name, &ColumnSchema::name)) {
+  if (std::ranges::equal(query.columns, view.columns, {}, &ResultColumn::name, &ColumnSchema::name))
     return sql;
-  }
-  std::string with_clause;
-  for (const auto& [id, definition] : old_relations) {
-    with_clause += fmt::format("{} {}\n", with_clause.empty() ? "WITH" : ",", definition);
-  }
-  sql = fmt::format("{}SELECT * FROM ({}) AS {} ({})", with_clause, sql,
-                    quote_identifier(view.name), format_column_names(view.columns));
-  // GROUP BY cannot rely on the primary key of a table that a common table has replaced.
-  if (trace_view_query(context, sql, nullptr)) return sql;
-  return make_error(
-      ErrorCode::kFeatureNotSupported,
-      R"(dumping view "{}", whose meaning a new column would change, is not supported: recreate it)",
-      view.name);
+  return fmt::format("SELECT * FROM ({}) AS {} ({})", sql, quote_identifier(view.name),
+                     format_column_names(view.columns));
 }
 
 }  // namespace quorate

@@ -120,3 +120,38 @@ ALTER TABLE rate ALTER code TYPE varchar(4);
 
 ALTER TABLE rate ALTER code TYPE varchar USING code::varchar(4);
 TABLE rate;
+
+-- Literals follow a renamed type.
+CREATE TYPE phase AS ENUM ('new');
+CREATE TABLE phase_types (kinds regtype[] DEFAULT '{phase,NULL,int4,phase[]}' CHECK (kinds @> '{phase}'));
+CREATE VIEW phase_names AS SELECT 'phase[]'::regtype::text AS one, '{phase,int4}'::regtype[]::text AS several;
+ALTER TYPE phase RENAME TO "Phase";
+INSERT INTO phase_types DEFAULT VALUES RETURNING kinds::text;
+TABLE phase_names;
+DROP TABLE phase_types;
+
+-- The drop of a type or schema cascades to the expressions that name it.
+CREATE SCHEMA named;
+CREATE TABLE phase_uses (label text DEFAULT 'new'::"Phase"::text CHECK (label <> 'new'::"Phase"::text), kind regtype DEFAULT '"Phase"', home regnamespace DEFAULT 'named' CHECK (home <> 'named'::regnamespace));
+CREATE UNIQUE INDEX ON phase_uses (label) WHERE kind <> '"Phase"'::regtype;
+CREATE VIEW schema_names AS SELECT 'named'::regnamespace::text AS name;
+
+-- errors
+DROP TYPE "Phase";
+DROP SCHEMA named;
+
+DROP TYPE "Phase" CASCADE;
+DROP SCHEMA named CASCADE;
+INSERT INTO phase_uses DEFAULT VALUES RETURNING *;
+INSERT INTO phase_uses VALUES ('new', 'int4'), ('new', 'int4');
+SELECT to_regclass('phase_names'), to_regclass('schema_names');
+
+-- A qualified name can equal that of a system table.
+CREATE TABLE public.pg_locks (id serial PRIMARY KEY, parent_id int REFERENCES public.pg_locks);
+INSERT INTO public.pg_locks DEFAULT VALUES;
+CREATE VIEW own_locks AS SELECT *, 'public.pg_locks'::regclass::text AS source FROM public.pg_locks;
+TABLE own_locks;
+SELECT count(granted) FROM pg_locks WHERE locktype = 'advisory';
+
+-- errors
+CREATE TABLE public.pg_locks ();

@@ -84,5 +84,5 @@ CREATE VIEW column_kinds AS SELECT 'column_kind'::regtype::text AS name;
 DROP TYPE "Field Kind";
 DROP TYPE column_kind;
 
--- unsupported
 ALTER TYPE column_kind RENAME TO other_kind;
+TABLE column_kinds;

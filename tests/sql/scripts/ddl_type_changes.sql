@@ -43,3 +43,21 @@ ALTER TABLE tariffs ALTER code TYPE varchar;
 -- errors
 INSERT INTO tariffs (cents, rates) VALUES (1099, '{100}');
 INSERT INTO tariffs (code, padded_code) VALUES ('a ', 'a');
+
+-- A default keeps the digits that its column rounds.
+CREATE TABLE precise (a timestamp(0) DEFAULT '2020-01-01 00:00:00.75', b timestamptz(1) DEFAULT '2020-01-01 00:00:00.75+00', c time(0) DEFAULT '01:00:00.75', d timestamp(0)[] DEFAULT '{"2020-01-01 00:00:00.75"}', e timestamp(0) DEFAULT '2020-01-01 00:00:00.75'::timestamp(0));
+INSERT INTO precise DEFAULT VALUES RETURNING *;
+ALTER TABLE precise ALTER a TYPE timestamp, ALTER b TYPE timestamptz, ALTER c TYPE time, ALTER d TYPE timestamp[], ALTER e TYPE timestamp;
+INSERT INTO precise DEFAULT VALUES RETURNING *;
+
+-- An integer stays converted where no operator takes two different integer types.
+CREATE TABLE widened (x int, y bigint, CHECK (x % y = 1), CHECK (((x + 1) & y) = 0), CHECK (mod(x, y) = 1), CHECK (x / y > 1));
+ALTER TABLE widened ALTER x TYPE float8;
+INSERT INTO widened VALUES (3, 2);
+CREATE TABLE halved (x int, y bigint, CHECK (coalesce(x, y) / 2 = 1), CHECK (greatest(x, y) / 2 = 1), CHECK (CASE WHEN y > 0 THEN x ELSE y END / 2 = 1), CHECK (CASE x WHEN y THEN false ELSE true END), CHECK ((ARRAY[x, y])[1] / 2 = 1));
+ALTER TABLE halved ALTER x TYPE numeric;
+INSERT INTO halved VALUES (3, 2), (2.2, 2);
+
+-- errors
+INSERT INTO widened VALUES (4, 2);
+INSERT INTO halved VALUES (3.6, 2);

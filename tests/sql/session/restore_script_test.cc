@@ -93,5 +93,28 @@ TEST_F(RestoreScriptTest, AcceptsARowThatAddedColumnsHaveWidened) {
   EXPECT_EQ(target_.select_rows("TABLE shipments"), session_.select_rows("TABLE shipments"));
 }
 
+TEST_F(RestoreScriptTest, RestoresATableThatASystemTableHides) {
+  session_.run_statements(
+      "CREATE TABLE public.pg_locks (id serial PRIMARY KEY, parent_id int REFERENCES "
+      "public.pg_locks); CREATE INDEX ON public.pg_locks (parent_id)");
+  restore_schema();
+}
+
+TEST_F(RestoreScriptTest, RestoresAnIdentitySequenceThatIsWiderThanItsColumn) {
+  session_.run_statements(
+      "CREATE TABLE scans (id int GENERATED ALWAYS AS IDENTITY);"
+      "ALTER SEQUENCE scans_id_seq AS bigint RESTART 3000000000");
+  restore_schema();
+  EXPECT_THAT(target_.select_rows("SELECT nextval('scans_id_seq')"), has_responses("3000000000"));
+}
+
+TEST_F(RestoreScriptTest, AcceptsAWiderIdentitySequenceAsPgDumpWritesIt) {
+  session_.run_statements("CREATE TABLE scans (id int NOT NULL)");
+  EXPECT_THAT(session_.execute_query("ALTER TABLE scans ALTER id ADD GENERATED ALWAYS AS IDENTITY "
+                                     "(SEQUENCE NAME public.scan_ids MAXVALUE 5000000000)"),
+              has_responses("ALTER TABLE"));
+  restore_schema();
+}
+
 }  // namespace
 }  // namespace quorate
