@@ -1,4 +1,4 @@
-# `SELECT txid_current(); TABLE t` gets `40001` (open)
+# `SELECT txid_current(); TABLE t` gets `40001`
 
 ## Found by
 
@@ -11,17 +11,21 @@ regression.
 
 ## Cause
 
-From reading: a batch of queries takes no current snapshot. Its id makes the commit a write, which then
-confirms the lagging read.
+A batch of queries took no current snapshot. Its id made the commit a write, which then confirmed the lagging
+read. `nextval`, `setval` and a locking view after a read had the same effect.
 
 ## Fix
 
-Not attempted.
+A batch of several queries is planned before its snapshot. If a plan writes, locks or asks for the id, the batch
+synchronizes as a block does. The confirmation remains for a batch whose plans change while it runs, as after
+`set_config('search_path', ...)`.
+
+Synchronizing every batch would be simpler, but would add a round trip to each pipeline of reads.
 
 ## Cost
 
-None.
+Such a batch takes one round trip to storage. So does one with `EXECUTE`, or with over 256 statements or messages.
 
 ## Test
 
-`tests/known_issues/query_batch_with_id_fails.py` is expected to fail.
+`StaleBatchTest`, `tests/regressions/query_batch_with_id_fails.py`

@@ -1,8 +1,11 @@
 #include "sql/session/batch.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/prefetch.h"
 #include "runtime/fiber.h"
 #include "runtime/time_slice.h"
+#include "sql/session/plan_properties.h"
 #include "types/utf8.h"
 
 namespace quorate {
@@ -10,10 +13,18 @@ namespace {
 
 // Steps that read no page would otherwise never let other connections run.
 constexpr std::size_t kStepsPerTimeSlice = 1024;
+// Planning more steps ahead would cost more than the round trip for a current snapshot.
+constexpr std::size_t kMaxPlannedStepCount = 256;
 
 void yield_before_step(std::size_t step_index) {
   if ((step_index + 1) % kStepsPerTimeSlice == 0) yield_fiber();
   yield_if_slice_expired();
+}
+
+bool may_write(ParsedStatement& query, SessionContext& context) {
+  const Result<std::shared_ptr<CachedPlan>> cached = query.get_plan(context, context.get_catalog());
+  return !cached || (*cached)->kind != StatementKind::kRead ||
+         assigns_transaction_id(*(*cached)->plan);
 }
 
 }  // namespace
@@ -37,15 +48,32 @@ Result<void> Batch::execute() {
   return commit_implicit_transaction();
 }
 
-StatementEffect Batch::get_effect(const ParsedStatement& statement) const {
+StatementEffect Batch::get_effect(ParsedStatement& statement) {
   if (const auto* execute = statement.find_utility<ast::Execute>()) [[unlikely]] {
     const auto* target = session_.statements.find_statement(execute->name);
-    if (!may_redefine_statements_ && target != nullptr &&
+    // The plan of target would not show a write by the arguments.
+    if (!inspects_plans_ && !may_redefine_statements_ && target != nullptr &&
         (*target)->get_parsed().get_effect() == StatementEffect::kRead) {
       return StatementEffect::kRead;
     }
   }
+  if (inspects_plans_ && statement.has_plan() && may_write(statement, session_.context)) {
+    return StatementEffect::kWrite;
+  }
   return statement.get_effect();
+}
+
+bool Batch::has_writing_plan(std::size_t begin) {
+  if (step_count_ - begin > kMaxPlannedStepCount || !session_.transactions.refresh_catalog()) {
+    return true;
+  }
+  inspects_plans_ = true;
+  const absl::Cleanup end_inspection = [&] { inspects_plans_ = false; };
+  for (std::size_t step_index = begin; step_index < step_count_; ++step_index) {
+    yield_before_step(step_index);
+    if (inspect_step(step_index, step_index == begin) == StatementEffect::kWrite) return true;
+  }
+  return false;
 }
 
 Result<void> Batch::plan_unprepared_query(Portal& portal) {
@@ -107,10 +135,12 @@ Batch::Segment Batch::find_segment(std::size_t begin) {
     return {.end = step_index + 1, .is_standalone = is_last && !is_in_block && query_count == 0};
   }
   const bool is_whole = ends_transaction_ && !is_in_block && query_count > 0;
+  const bool has_several_queries = query_count > 1 || has_further_query_;
   return {.end = step_count_,
           .is_one_shot = is_whole && needs_commit,
           .is_standalone = is_whole && query_count == 1,
-          .has_only_queries = is_whole && !needs_commit};
+          .has_only_queries =
+              is_whole && !needs_commit && !(has_several_queries && has_writing_plan(begin))};
 }
 
 Result<void> Batch::execute_steps(std::size_t begin, std::size_t end) {

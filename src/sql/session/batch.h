@@ -34,7 +34,7 @@ class Batch {
     return false;
   }
 
-  [[nodiscard]] StatementEffect get_effect(const ParsedStatement& statement) const;
+  StatementEffect get_effect(ParsedStatement& statement);
 
   // Declares that the inspected step may start a query, although its effect is kNone.
   void expect_further_query() { has_further_query_ = true; }
@@ -65,12 +65,15 @@ class Batch {
     bool is_one_shot = false;
     // The segment is one statement, which is a whole implicit transaction.
     bool is_standalone = false;
-    // The segment is a whole implicit transaction whose syntax shows no write.
+    // The segment is a whole implicit transaction whose syntax shows no write. With several
+    // queries, neither do their plans.
     bool has_only_queries = false;
   };
 
   void start_statement_timer();
   Segment find_segment(std::size_t begin);
+  // Returns whether a query from step begin on may write, lock a row or assign a transaction id.
+  bool has_writing_plan(std::size_t begin);
   Result<void> execute_steps(std::size_t begin, std::size_t end);
   Result<void> execute_one_shot(std::size_t begin, std::size_t end);
 
@@ -80,6 +83,8 @@ class Batch {
   bool is_reexecuting_ = false;
   bool has_started_timer_ = false;
   bool has_further_query_ = false;
+  // Set during has_writing_plan.
+  bool inspects_plans_ = false;
   // An inspected step is a PREPARE, so the target of a later EXECUTE is unknown.
   bool may_redefine_statements_ = false;
 };

@@ -106,7 +106,7 @@ class ExtendedQuery final : public Batch {
       if (statement == nullptr) return StatementEffect::kInteractive;
       const ActivityTracker::SharedText& source = (*statement)->get_parsed().get_source();
       record_first_statement(*source, source);
-      effect = get_effect((*statement)->get_parsed());
+      effect = get_effect(*(*statement)->share_parsed());
     }
     // A one-shot transaction commits ahead of its COMMIT, so the prediction has to be certain.
     if (has_inspected_prepare_ && !request.statement_name.empty()) {

@@ -57,6 +57,12 @@ bool takes_transaction_advisory_lock(const Plan& plan) {
   });
 }
 
+bool assigns_transaction_id(const Plan& plan) {
+  return calls_system_function(plan, [](const SystemFunction& function) {
+    return function.name == "pg_current_xact_id" || function.name == "txid_current";
+  });
+}
+
 std::vector<const TableSchema*> list_scanned_tables(const Plan& plan) {
   std::vector<const TableSchema*> tables;
   std::ranges::transform(list_table_scans(plan), std::back_inserter(tables),

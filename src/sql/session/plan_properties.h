@@ -11,6 +11,8 @@ namespace quorate {
 
 [[nodiscard]] bool takes_transaction_advisory_lock(const Plan& plan);
 
+[[nodiscard]] bool assigns_transaction_id(const Plan& plan);
+
 // Includes the tables of views. A table can appear several times.
 [[nodiscard]] std::vector<const TableSchema*> list_scanned_tables(const Plan& plan);
 

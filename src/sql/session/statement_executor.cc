@@ -177,7 +177,11 @@ Result<void> StatementExecutor::start_portal(Portal& portal, bool is_standalone)
 
 Result<std::uint64_t> StatementExecutor::send_rows(Portal& portal, std::uint64_t row_limit) {
   std::uint64_t row_count = 0;
-  while (const std::optional<std::span<const Value>> row = TRY(portal.rows.read_row())) {
+  while (true) {
+    Result<std::optional<std::span<const Value>>> result = portal.rows.read_row();
+    if (!result) return transactions_.confirm_failure(std::move(result.error()));
+    const std::optional<std::span<const Value>> row = *result;
+    if (!row) break;
     TRY(context_.sink.add_row(*row, *portal.columns, portal.result_formats));
     if (++row_count == row_limit) break;
   }

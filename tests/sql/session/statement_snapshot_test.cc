@@ -84,11 +84,11 @@ TEST_F(StatementSnapshotTest, WriteOnATableWithManyConflictsKeepsItsSnapshot) {
   }
 }
 
-TEST_F(StatementSnapshotTest, LockAfterAStaleQueryOfTheSameBatchFails) {
+TEST_F(StatementSnapshotTest, LockAfterAQueryOfTheSameBatchSeesCurrentData) {
   insert_remote_parcel();
   EXPECT_EQ(
       session_.execute_query("TABLE imports; SELECT * FROM locked_parcels WHERE id = 2").back(),
-      "ERROR 40001");
+      "SELECT 1");
 }
 
 TEST_F(StatementSnapshotTest, QueryThatStartsAtBindCountsAsAQueryOfTheBatch) {

@@ -1,8 +1,6 @@
 """TXN16: a batch of queries that asks for its transaction id gets 40001 on a lagging writer.
 
 The batch writes and locks no row. --control omits txid_current().
-
-Depends on timing.
 """
 import argparse
 import os
