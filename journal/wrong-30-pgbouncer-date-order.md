@@ -1,4 +1,4 @@
-# WRONG-30: Behind pgbouncer, `COPY` accepts an ambiguous date (partly fixed)
+# WRONG-30: Behind pgbouncer, `COPY` accepts an ambiguous date
 
 ## Found by
 
@@ -23,15 +23,20 @@ Three other designs were rejected. Reporting `ISO` alone would make pgbouncer ke
 `DMY`. Taking every `SET` of that text for no choice would fail programs that choose in that way. A text of
 Quorate's own, such as `ISO, MDY, DEFAULT`, differs from PostgreSQL for every driver that reads the parameter.
 
-**Open:** another client's choice of `MDY` does not change the reported text, so pgbouncer restores nothing,
-and the next client inherits the choice.
+That left another client's choice of `MDY`, which did not change the reported text. The writer now reports that
+choice as `ISO,MDY`, so pgbouncer keeps it per client. `SHOW` is unchanged, as is the text for a client that
+chooses nothing. pgbouncer compares without case, so lower case would not do.
+
+A client can repeat its choice in pgbouncer's spelling. So a chosen `MDY` is reset only by a Query message of
+pgbouncer's format, outside a transaction block, on a connection that psql did not start.
 
 ## Cost
 
 A program that changes from `DMY` to `MDY` with exactly that spelling gets `22007` for an ambiguous date.
-So does a pooled client that chose `MDY` in an earlier transaction.
+So does one that sends it twice, as a message of its own with the semicolon.
 
 ## Test
 
-`tests/regressions/pgbouncer_disables_ambiguous_date_check.py`.
-`tests/known_issues/pgbouncer_shares_month_first_choice.py` shows what remains.
+`tests/regressions/pgbouncer_disables_ambiguous_date_check.py`,
+`tests/regressions/pgbouncer_shares_month_first_choice.py` and
+`SettingsTest.ReportsAChoiceOfMonthFirstUntilAPoolerRestoresTheDefault`

@@ -52,12 +52,18 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::SavepointComman
 }
 
 Result<CommandTag> StatementExecutor::execute_utility(const ast::SetSettings& statement,
-                                                      Portal& /*portal*/) {
+                                                      Portal& portal) {
   if (statement.is_local && is_standalone_) {
     context_.add_warning(ErrorCode::kNoActiveSqlTransaction,
                          "SET LOCAL and SET TRANSACTION can only be used in transaction blocks");
   }
-  if (statement.may_restore_date_style && TRY(context_.settings.try_restore_date_style())) {
+  // pgbouncer sends one Query message of SET statements, between transactions.
+  const std::string& message = *portal.statement->get_parsed().get_source();
+  const bool has_pooler_format = !portal.commits_at_sync &&
+                                 transactions_.get_status() == TransactionStatus::kIdle &&
+                                 message.starts_with("SET ") && message.ends_with("';");
+  if (statement.may_restore_date_style &&
+      TRY(context_.settings.try_restore_date_style(has_pooler_format))) {
     return CommandTag{statement.tag};
   }
   for (const auto& [name, value] : statement.assignments) {

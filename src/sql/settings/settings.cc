@@ -163,10 +163,12 @@ Result<void> Settings::set_value(std::string_view name, std::optional<std::strin
   return {};
 }
 
-Result<bool> Settings::try_restore_date_style() {
+Result<bool> Settings::try_restore_date_style(bool has_pooler_format) {
   const DateOrder order = state_.current->date_order;
+  // psql sends the same format. A pooler starts a connection without its client's application_name.
+  const bool may_be_pooler = has_pooler_format && initial_->texts.at("application_name") != "psql";
   if (initial_->date_order != DateOrder::kDefault || order == DateOrder::kDefault ||
-      order == DateOrder::kMonthFirst) {
+      (order == DateOrder::kMonthFirst && !may_be_pooler)) {
     return false;
   }
   TRY(set_value("DateStyle", std::nullopt, /*is_local=*/false, /*has_snapshot=*/false));
@@ -240,13 +242,26 @@ void Settings::roll_back() {
   if (state_.current != committed_) roll_back_to({committed_, committed_});
 }
 
+// A pooler keeps a setting per client by its reported text, so a chosen MDY has to differ from the
+// unchosen order. pgbouncer ignores case.
+std::string_view Settings::get_reported_text(const SettingValues& values,
+                                             std::string_view name) const {
+  if (name == "DateStyle" && values.date_order == DateOrder::kMonthFirst &&
+      initial_->date_order == DateOrder::kDefault) {
+    return "ISO,MDY";
+  }
+  return values.texts.find(name)->second;
+}
+
 std::vector<SettingValue> Settings::take_changes() {
   std::vector<SettingValue> changes;
   if (reported_ == state_.current) return changes;
   for (const SettingDefinition& definition : get_setting_definitions()) {
     if (definition.kind != SettingKind::kReported) continue;
-    const auto& [name, text] = *state_.current->texts.find(definition.name);
-    if (!reported_ || reported_->texts.at(name) != text) changes.push_back({name, text});
+    const std::string_view text = get_reported_text(*state_.current, definition.name);
+    if (!reported_ || get_reported_text(*reported_, definition.name) != text) {
+      changes.push_back({std::string(definition.name), std::string(text)});
+    }
   }
   reported_ = state_.current;
   return changes;

@@ -66,8 +66,9 @@ class Settings {
   void reset_all();
 
   // An unchosen date order is reported as MDY, so a pooler that restores it seems to choose MDY.
-  // If the initial order is unchosen and the current one is not MDY, resets it and returns true.
-  Result<bool> try_restore_date_style();
+  // If only the initial order is unchosen, resets the current one and returns true. A client can
+  // repeat its choice of MDY, so that is reset only if the whole message has a pooler's format.
+  Result<bool> try_restore_date_style(bool has_pooler_format);
   void set_superuser(bool is_superuser) { is_superuser_ = is_superuser; }
 
   [[nodiscard]] const Snapshot& get_snapshot() const { return state_; }
@@ -84,6 +85,8 @@ class Settings {
   std::vector<SettingValue> take_changes();
 
  private:
+  [[nodiscard]] std::string_view get_reported_text(const SettingValues& values,
+                                                   std::string_view name) const;
   void define_custom_name(std::string_view name);
   Result<void> check_mode_change(const SettingValues& values) const;
 

@@ -28,6 +28,20 @@ TEST_F(SettingsTest, ReportsEverythingFirstAndThenOnlyChanges) {
   EXPECT_THAT(take_changes(), has_responses("TimeZone=UTC"));
 }
 
+TEST_F(SettingsTest, ReportsAChoiceOfMonthFirstUntilAPoolerRestoresTheDefault) {
+  take_changes();
+  session_.run_statements("SET DateStyle='ISO, MDY';");
+  EXPECT_THAT(take_changes(), has_responses("DateStyle=ISO,MDY"));
+  EXPECT_THAT(session_.select_rows("SHOW DateStyle"), has_responses("ISO, MDY"));
+  for (const char* sql : {"SET DateStyle='ISO, MDY'", "SET DateStyle = 'ISO, MDY';",
+                          "SET DateStyle='ISO,MDY';", "SET DateStyle='ISO, MDY'; SELECT 1;"}) {
+    session_.run_statements(sql);
+    EXPECT_THAT(take_changes(), has_responses()) << sql;
+  }
+  session_.run_statements("SET DateStyle='ISO, MDY';SET TimeZone='UTC';");
+  EXPECT_THAT(take_changes(), has_responses("DateStyle=ISO, MDY"));
+}
+
 TEST_F(SettingsTest, ResetRestoresStartupValues) {
   TestSession session(database_, {{"client_encoding", "'utf-8'"}, {"quorate.max_retries", "7"}});
   session.run_statements("SET quorate.max_retries = 0; RESET ALL");
