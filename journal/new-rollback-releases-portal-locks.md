@@ -10,16 +10,13 @@ Two workers committed under one `pg_try_advisory_xact_lock`.
 
 ## Cause
 
-A [deferred portal](new-unexecuted-portal-runs.md) buffers all its rows at its first fetch. In a savepoint, a
+A [deferred portal](new-unexecuted-portal-runs.md) buffered all its rows at its first fetch. In a savepoint, a
 rollback then released their locks.
 
 ## Fix
 
-Savepoints that are newer than such a portal keep the locks that are held after its first fetch.
-
-## Cost
-
-They also keep the other locks that were taken since the savepoint.
+Such a portal now computes, and locks, only the rows that are fetched. The first fix made newer savepoints keep
+its locks, but they also kept unrelated ones.
 
 ## Test
 

@@ -15,21 +15,28 @@ it then reads its remaining rows into memory before a write.
 
 ## Fix
 
-The error of a buffered row is kept for the fetch of that row. A query with a volatile system function takes
-only its snapshot and the write count at its Bind. It runs at its first fetch, while the transaction hides its
-later writes.
+The error of a buffered row is kept for the fetch of that row. A query with a volatile system function is not
+buffered. Its Bind or `DECLARE` records a `PortalSnapshot`, and each fetch runs in that state:
 
-Three kinds still run early, as declared cursors do. One with a locking clause would lose its locks in a
-rollback to a later savepoint. One that scans a table under `READ COMMITTED` before the first write would lose
-its snapshot. And a transaction on private pages cannot hide its writes to a table that it has already
-written.
+- The transaction hides its later writes. After a move to private pages, it reads the snapshot's pages and the
+  buffered writes, which it keeps anyway.
+- If the transaction may still take another snapshot, the portal keeps a copy of its own.
+- A query of system tables keeps its catalog.
+
+The first fix deferred only a bound portal, until its first fetch, and could not hide private pages. That fetch
+got `0A000` after a schema change, even `COMMENT ON TABLE`, and saw later changes of `pg_catalog`.
+
+**Open:** three kinds still run early. One with a locking clause would lose its locks in a rollback to a later
+savepoint. One with `WITH HOLD` runs at its `DECLARE`, and not at the commit. And private pages have no earlier
+versions, so a transaction cannot hide its writes to a table that it has already changed on them.
 
 ## Cost
 
-If a transaction moves to private pages and changes the query's table before the first fetch, that fetch gets
-`0A000`. Commit `9e4685c` returned wrong rows there. A fetch that hides writes disables replay.
+A first fetch after a later write disables replay. While such a portal scans a table, `SKIP LOCKED` cannot move
+to a newer snapshot.
 
 ## Test
 
-`UnfetchedPortalTest`, `tests/regressions/unexecuted_portal_runs_at_next_write.py`.
-`tests/known_issues/unfetched_cursor_runs_at_next_write.py` shows what remains.
+`UnfetchedPortalTest`, `tests/regressions/unexecuted_portal_runs_at_next_write.py` and
+`tests/regressions/unfetched_cursor_runs_at_next_write.py`.
+`tests/known_issues/locking_cursor_runs_at_next_write.py` shows what remains.

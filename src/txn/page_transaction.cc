@@ -92,8 +92,8 @@ Result<void> PageTransaction::begin_operation(TreeId tree, std::optional<std::st
   if (!unposted_splits_.empty()) [[unlikely]] {
     return make_error(ErrorCode::kInternalError, "a failed write was not rolled back");
   }
-  TRY(spiller_.spill_before_savepoints(*this));
-  if (deferred_.has_writes(tree)) [[unlikely]] {
+  if (!hides_writes_) TRY(spiller_.spill_before_savepoints(*this));
+  if (!hides_writes_ && deferred_.has_writes(tree)) [[unlikely]] {
     deferred_.exclude_tree(tree);
     TRY(apply_deferred_entries());
   }
@@ -395,6 +395,7 @@ Result<void> PageTransaction::finish_write() {
 // --- PageSource ---
 
 Result<PageHandle> PageTransaction::read_page(PageId id) {
+  if (hides_writes_ && !spiller_.is_private(id)) return view_.read_page(id);
   const PageAccess* const access = buffer_.find_access(id);
   if (access != nullptr && access->kind == RecordKind::kWrite) {
     return PageHandle{.id = id, .version = access->base_version, .image = access->image};
@@ -410,6 +411,7 @@ void PageTransaction::prefetch_pages(std::span<const PageId> ids) {
 }
 
 void PageTransaction::add_to_write_set(TreeId tree, const PageHandle& page) {
+  CHECK(!hides_writes_);
   writer_.get_monitor().allow_preemption();
   const bool is_private = spiller_.is_private(page.id);
   if (buffer_.add_to_write_set(tree, page, is_private) && !is_private) pins_.pin_page(page.id);

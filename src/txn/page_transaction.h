@@ -128,6 +128,12 @@ class PageTransaction final : public Transaction, private PageSource {
   // Keeps other transactions from reading this one's pages while it is undecided.
   void hide_until_committed() { is_hidden_ = true; }
 
+  // Makes reads see the snapshot's version of each page that has one. Nothing may be written
+  // meanwhile.
+  void set_writes_hidden(bool is_hidden) {
+    if (std::exchange(hides_writes_, is_hidden) != is_hidden) clear_leaf_hints();
+  }
+
   void disable_spilling() { spiller_.disable_spilling(); }
 
   void disable_yielding() { may_yield_ = false; }
@@ -200,7 +206,9 @@ class PageTransaction final : public Transaction, private PageSource {
   void report_underfull_leaf(TreeId tree, PageId leaf, std::string_view key) override;
   [[nodiscard]] const Separator* find_shortcut(TreeId tree, std::uint8_t level,
                                                std::string_view key) const override {
-    return buffer_.find_shortcut(tree, level, key);
+    const Separator* const shortcut = buffer_.find_shortcut(tree, level, key);
+    return hides_writes_ && shortcut != nullptr && has_allocated(shortcut->page) ? nullptr
+                                                                                 : shortcut;
   }
 
   // key is absent for an operation that uses more than one entry.
@@ -251,6 +259,7 @@ class PageTransaction final : public Transaction, private PageSource {
   bool unlocks_at_yield_ = false;
   bool has_yielded_ = false;
   bool is_hidden_ = false;
+  bool hides_writes_ = false;
 };
 
 }  // namespace quorate

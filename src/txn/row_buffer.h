@@ -50,7 +50,7 @@ class RowBuffer {
   void limit_visible_writes(std::optional<std::size_t> write_count) {
     visible_write_limit_ = write_count;
   }
-  [[nodiscard]] bool has_hidden_writes() const { return get_visible_count() < writes_.size(); }
+  [[nodiscard]] bool has_visibility_limit() const { return visible_write_limit_.has_value(); }
 
   // Keeps the first write_count writes.
   void roll_back_to(std::size_t write_count);

@@ -272,7 +272,7 @@ Result<std::optional<std::string_view>> RowTransaction::read_key(KeyRead read,
   const bool needs_leaf =
       !is_buffering_ || (read.on_leaf_conflict == kFail && !options_.is_replayed);
   if (const RowBuffer::Write* const write =
-          is_buffering_ ? writes_.find_write(tree, key) : nullptr) {
+          reads_buffer() ? writes_.find_write(tree, key) : nullptr) {
     return write->value;
   }
   reads_.end_read();
@@ -298,9 +298,11 @@ Result<bool> RowTransaction::contains(TreeId tree, std::string_view key, ReadMod
 
 std::unique_ptr<Cursor> RowTransaction::scan(TreeId tree, KeyRange range, ScanDirection direction,
                                              ReadMode mode) {
-  if (!is_logging()) return pages_->scan(tree, std::move(range), direction, mode);
+  if (!is_logging() && !reads_buffer())
+    return pages_->scan(tree, std::move(range), direction, mode);
   std::unique_ptr<Cursor> cursor = pages_->scan(tree, range, direction, get_page_mode(mode));
-  if (is_buffering_) cursor = writes_.overlay_cursor(std::move(cursor), tree, range, direction);
+  if (reads_buffer()) cursor = writes_.overlay_cursor(std::move(cursor), tree, range, direction);
+  if (!is_logging()) return cursor;
   request_statement_point(mode);
   KeyRead read = make_read(tree, KeyRead::Kind::kRange, mode);
   read.range = std::move(range);
@@ -437,11 +439,9 @@ Result<void> RowTransaction::confirm_and_drop_reads() {
 Result<void> RowTransaction::stop_buffering() {
   reads_.end_read();
   if (!is_buffering_) return {};
-  if (writes_.has_hidden_writes()) {
-    return make_error(ErrorCode::kProgramLimitExceeded,
-                      "the transaction is too large to hide its later writes from a portal");
-  }
+  pages_->set_writes_hidden(false);
   Result<void> result = move_to_pages();
+  pages_->set_writes_hidden(writes_.has_visibility_limit());
   is_buffering_ = !result;
   if (!result) pages_->discard_writes();
   return result;

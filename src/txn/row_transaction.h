@@ -61,6 +61,7 @@ class RowTransaction final : public Transaction {
   }
   void limit_visible_writes(std::optional<std::size_t> write_count) override {
     writes_.limit_visible_writes(write_count);
+    pages_->set_writes_hidden(write_count.has_value());
   }
   Result<TreeId> create_tree() override;
   Result<void> verify_tree(TreeId tree) override { return pages_->verify_tree(tree); }
@@ -120,6 +121,9 @@ class RowTransaction final : public Transaction {
   Result<void> renew_snapshot();
 
   [[nodiscard]] bool is_logging();
+  [[nodiscard]] bool reads_buffer() const {
+    return is_buffering_ || writes_.has_visibility_limit();
+  }
   // Call before each read that is logged.
   void request_statement_point(ReadMode mode);
   // While the transaction buffers, RowPlacer locks and validates.

@@ -152,10 +152,11 @@ class Transaction {
   // Returns false only if a read of key gives the value of the snapshot.
   virtual Result<bool> may_have_written(TreeId /*tree*/, std::string_view /*key*/) { return true; }
 
-  // Returns the number of writes so far, or nullopt if limit_visible_writes is not supported.
+  // Returns the number of writes so far, or nullopt if they are on private pages.
   [[nodiscard]] virtual std::optional<std::size_t> get_write_count() const { return std::nullopt; }
-  // Makes reads see only the first write_count writes, until called with nullopt. Requires that
-  // get_write_count returns a value, and that nothing is written meanwhile.
+  // Makes the reads of an interactive transaction see only its first write_count writes, until
+  // called with nullopt. write_count is 0 or an earlier result of get_write_count. Nothing may be
+  // written meanwhile. A cursor that is always used under one limit survives any rollback.
   virtual void limit_visible_writes(std::optional<std::size_t> /*write_count*/) {}
 
   virtual Result<TreeId> create_tree() = 0;

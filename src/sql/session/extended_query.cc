@@ -35,6 +35,10 @@ bool is_copy_from(const ParsedStatement& statement) {
   return copy != nullptr && copy->is_from;
 }
 
+bool is_unmodifying_query(const PreparedStatement& statement) {
+  return statement.get_parsed().is_query() && !statement.get_latest_plan()->is_modifying;
+}
+
 class ExtendedQuery final : public Batch {
  public:
   ExtendedQuery(SessionState& session, std::span<const Request> requests, BatchEnd end)
@@ -192,8 +196,7 @@ class ExtendedQuery final : public Batch {
   // A query reads the state at its Bind, so it starts there unless its Execute follows directly.
   [[nodiscard]] bool must_start_at_bind(const PreparedStatement& statement,
                                         std::string_view portal_name) const {
-    return !is_executed_next(portal_name) && statement.get_parsed().is_query() &&
-           !statement.get_latest_plan()->is_modifying;
+    return !is_executed_next(portal_name) && is_unmodifying_query(statement);
   }
 
   Result<void> start_at_bind(Portal& portal, std::string_view portal_name) {
@@ -237,6 +240,13 @@ class ExtendedQuery final : public Batch {
       session_.activity.record_execution(*statement.get_source(), statement.get_source());
     }
     if (!portal->tag) {
+      // Other statements can run while a named portal is suspended.
+      if (request.row_limit > 0 && !request.portal_name.empty() && !portal->plan &&
+          !context_.is_one_shot() && is_unmodifying_query(*portal->statement)) {
+        TRY(session_.executor.check_allowed(statement));
+        TRY(locate_failure(session_.executor.try_defer_portal(*portal).map([](bool) {}),
+                           *statement.get_source()));
+      }
       TRY(locate_failure(start_portal(*portal), *statement.get_source()));
       // The Sync of this batch has arrived in copy-in mode, which ignores it.
       if (is_copy_from(statement)) keep_transaction_open();

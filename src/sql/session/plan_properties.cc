@@ -16,14 +16,15 @@ void visit_queries(const Plan& plan, absl::FunctionRef<void(const plan::Query&)>
   std::ranges::for_each(plan.common_tables, visit, &plan::CommonTable::query);
 }
 
-std::vector<const plan::TableScan*> list_table_scans(const Plan& plan) {
-  std::vector<const plan::TableScan*> scans;
+template <typename Body>
+std::vector<const Body*> list_nodes(const Plan& plan) {
+  std::vector<const Body*> nodes;
   visit_queries(plan, [&](const plan::Query& query) {
     plan::visit_nodes(query.root, [&](const plan::Node& node) {
-      if (const auto* scan = node.get_if<plan::TableScan>()) scans.push_back(scan);
+      if (const auto* body = node.get_if<Body>()) nodes.push_back(body);
     });
   });
-  return scans;
+  return nodes;
 }
 
 bool calls_system_function(const Plan& plan,
@@ -51,10 +52,8 @@ bool calls_volatile_system_function(const Plan& plan) {
                                [](const SystemFunction& function) { return function.is_volatile; });
 }
 
-bool takes_transaction_advisory_lock(const Plan& plan) {
-  return calls_system_function(plan, [](const SystemFunction& function) {
-    return absl::StrContains(function.name, "advisory_xact_lock");
-  });
+bool scans_virtual_table(const Plan& plan) {
+  return !list_nodes<plan::VirtualScan>(plan).empty();
 }
 
 bool assigns_transaction_id(const Plan& plan) {
@@ -65,13 +64,14 @@ bool assigns_transaction_id(const Plan& plan) {
 
 std::vector<const TableSchema*> list_scanned_tables(const Plan& plan) {
   std::vector<const TableSchema*> tables;
-  std::ranges::transform(list_table_scans(plan), std::back_inserter(tables),
+  std::ranges::transform(list_nodes<plan::TableScan>(plan), std::back_inserter(tables),
                          &plan::TableScan::table);
   return tables;
 }
 
 bool skips_locked_rows(const Plan& plan) {
-  return std::ranges::any_of(list_table_scans(plan), &plan::TableScan::skips_locked_rows);
+  return std::ranges::any_of(list_nodes<plan::TableScan>(plan),
+                             &plan::TableScan::skips_locked_rows);
 }
 
 }  // namespace quorate

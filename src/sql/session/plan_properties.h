@@ -9,7 +9,7 @@ namespace quorate {
 // Such a function can have a side effect, as nextval, set_config and pg_advisory_lock do.
 [[nodiscard]] bool calls_volatile_system_function(const Plan& plan);
 
-[[nodiscard]] bool takes_transaction_advisory_lock(const Plan& plan);
+[[nodiscard]] bool scans_virtual_table(const Plan& plan);
 
 [[nodiscard]] bool assigns_transaction_id(const Plan& plan);
 

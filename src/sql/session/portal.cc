@@ -13,7 +13,8 @@ Result<std::shared_ptr<Portal>> PortalSet::create_portal(
     unnamed_.result_formats.clear();
     unnamed_.commits_at_sync = false;
     unnamed_.plan.reset();
-    unnamed_.deferred_start.reset();
+    unnamed_.snapshot.reset();
+    unnamed_.creation_index = creation_count_++;
     unnamed_.tag.reset();
     unnamed_.columns.reset();
     has_unnamed_ = true;
@@ -40,6 +41,7 @@ Result<std::shared_ptr<Portal>> PortalSet::get_portal(std::string_view name) {
 void PortalSet::close_portal(std::string_view name) {
   if (name.empty()) {
     unnamed_.rows.close();
+    unnamed_.snapshot.reset();
     has_unnamed_ = false;
   } else {
     named_.erase(std::string(name));
@@ -54,8 +56,7 @@ void PortalSet::close_named_portals() {
 
 Result<void> PortalSet::buffer_running_portals() {
   const auto buffer_portal = [](Portal& portal) {
-    if (portal.deferred_start) portal.deferred_start->needs_buffering = true;
-    return portal.rows.buffer_remaining_rows();
+    return portal.snapshot ? Result<void>() : portal.rows.buffer_remaining_rows();
   };
   for (const auto& [name, portal] : named_) {
     TRY(buffer_portal(*portal));
@@ -65,7 +66,8 @@ Result<void> PortalSet::buffer_running_portals() {
 
 bool PortalSet::has_unfinished_query() const {
   const auto is_unfinished = [](const Portal& portal) {
-    return portal.rows.is_running() || portal.deferred_start;
+    if (!portal.snapshot) return portal.rows.is_running();
+    return portal.snapshot->write_count && (portal.rows.is_running() || !portal.tag);
   };
   return (has_unnamed_ && is_unfinished(unnamed_)) ||
          std::ranges::any_of(named_,
@@ -73,13 +75,21 @@ bool PortalSet::has_unfinished_query() const {
 }
 
 void PortalSet::close_running_portals() {
-  if (unnamed_.rows.is_running() || (unnamed_.plan && !unnamed_.deferred_start)) close_portal("");
-  std::erase_if(named_, [](const auto& entry) { return entry.second->rows.is_running(); });
+  const auto uses_transaction = [](const Portal& portal) {
+    return portal.rows.is_running() && (!portal.snapshot || portal.snapshot->write_count);
+  };
+  if (uses_transaction(unnamed_) || (unnamed_.plan && !unnamed_.snapshot)) close_portal("");
+  std::erase_if(named_, [&](const auto& entry) { return uses_transaction(*entry.second); });
 }
 
 void PortalSet::close_portals_since(std::uint64_t creation_count) {
-  std::erase_if(named_,
-                [&](const auto& entry) { return entry.second->creation_index >= creation_count; });
+  const auto is_invalid = [&](const Portal& portal) {
+    return portal.creation_index >= creation_count ||
+           (portal.rows.is_running() && !portal.snapshot);
+  };
+  // The unnamed portal is usually that of the ROLLBACK TO.
+  if ((unnamed_.plan || unnamed_.rows.is_running()) && is_invalid(unnamed_)) close_portal("");
+  std::erase_if(named_, [&](const auto& entry) { return is_invalid(*entry.second); });
 }
 
 void PortalSet::end_transaction(bool is_committed) {

@@ -27,14 +27,16 @@ struct CommandTag {
   }
 };
 
-// The state of the transaction at the Bind of a query that runs only at its first fetch.
-struct DeferredStart {
-  // See Transaction::get_write_count.
+// What a query with side effects reads. Its rows are computed only when they are fetched, so the
+// transaction can have changed since its Bind or DECLARE.
+struct PortalSnapshot {
+  // Null if the query reads no system table.
+  std::shared_ptr<const Catalog> catalog;
+  // Null if the session's transaction keeps its snapshot.
+  std::unique_ptr<Transaction> transaction;
+  // Set if the query scans a table in the session's transaction. See
+  // Transaction::limit_visible_writes.
   std::optional<std::size_t> write_count;
-  // See StatementExecutor::count_input_changes.
-  std::uint64_t input_change_count = 0;
-  // PortalSet::buffer_running_portals has been called since.
-  bool needs_buffering = false;
 };
 
 // A statement with its parameters, and its result once it has started. An SQL cursor is a portal.
@@ -46,12 +48,12 @@ struct Portal {
   bool commits_at_sync = false;
   // Outlives its transaction, if that commits.
   bool is_holdable = false;
-  // The number of named portals that the session created before this one.
+  // The number of portals that the session created before this one.
   std::uint64_t creation_index = 0;
   // Set, with columns, from StatementExecutor::plan_portal until the portal starts.
   std::shared_ptr<CachedPlan> plan;
-  // Set, with plan, by StatementExecutor::try_defer_portal.
-  std::optional<DeferredStart> deferred_start;
+  // Set, with plan, by StatementExecutor::try_defer_portal. Outlives rows.
+  std::optional<PortalSnapshot> snapshot;
 
   // The remaining fields are set when the portal starts.
   std::optional<CommandTag> tag;
@@ -75,7 +77,8 @@ class PortalSet {
   void close_portal(std::string_view name);
   void close_named_portals();
 
-  // Detaches every portal from the transaction, so that none sees its later changes.
+  // Detaches every portal without a PortalSnapshot from the transaction, so that none sees its
+  // later changes.
   Result<void> buffer_running_portals();
 
   // Returns whether a later fetch can read from the transaction.
@@ -86,7 +89,8 @@ class PortalSet {
 
   [[nodiscard]] std::uint64_t get_creation_count() const { return creation_count_; }
 
-  // Closes the named portals that were created since get_creation_count() returned creation_count.
+  // Closes the portals that do not survive a rollback to the savepoint at which
+  // get_creation_count() returned creation_count.
   void close_portals_since(std::uint64_t creation_count);
 
   // Closes all portals but the holdable ones of committed transactions.

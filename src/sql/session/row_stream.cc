@@ -131,6 +131,11 @@ void RowStream::close() {
   buffered_locks_ = std::vector<BufferedLock>();
 }
 
+void RowStream::close_with_error(Error error) {
+  close();
+  buffered_error_ = std::move(error);
+}
+
 // Rows that come from memory involve no tree operation, which would do this.
 Result<void> RowStream::check_for_interrupt() {
   if (context_->transaction != nullptr) return context_->transaction->check_for_interrupt();

@@ -43,6 +43,8 @@ class RowStream {
 
   // Discards the remaining rows.
   void close();
+  // Like close, but each later read_row returns error.
+  void close_with_error(Error error);
 
  private:
   // A table row that the query locked to produce a buffered row.

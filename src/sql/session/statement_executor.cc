@@ -1,8 +1,8 @@
 #include "sql/session/statement_executor.h"
 
-#include <absl/cleanup/cleanup.h>
-
+#include <algorithm>
 #include <array>
+#include <functional>
 
 #include "base/overloaded.h"
 #include "sql/copy/copy_plan.h"
@@ -97,51 +97,70 @@ Result<bool> StatementExecutor::try_defer_portal(Portal& portal) {
   if (portal.plan->kind == StatementKind::kLocking || !calls_volatile_system_function(plan)) {
     return false;
   }
-  const std::optional<std::size_t> write_count = context_.transaction->get_write_count();
-  const std::uint64_t input_change_count = count_input_changes(plan);
-  if ((!write_count && transactions_.is_interactive() && input_change_count > 0) ||
-      (transactions_.renews_snapshot() && !list_scanned_tables(plan).empty())) {
-    return false;
+  TRY(check_plan_privileges(context_, plan));
+  const std::vector<const TableSchema*> tables = list_scanned_tables(plan);
+  const ExecutionState& execution = context_.transaction_state.execution;
+  PortalSnapshot snapshot;
+  if (transactions_.renews_snapshot() ||
+      (!execution.has_read_tables && !execution.has_writing_statement)) {
+    snapshot.transaction = context_.transaction->copy_snapshot();
+  } else if (!tables.empty()) {
+    const std::optional<std::size_t> write_count = context_.transaction->get_write_count();
+    if (!write_count && transactions_.is_interactive() &&
+        std::ranges::any_of(tables, std::bind_front(&StatementExecutor::has_changed_table, this))) {
+      return false;
+    }
+    snapshot.write_count = write_count.value_or(0);
   }
-  portal.deferred_start = {.write_count = write_count, .input_change_count = input_change_count};
+  if (snapshot.transaction || scans_virtual_table(plan)) snapshot.catalog = context_.get_catalog();
+  // A later TRUNCATE must not discard the rows that this snapshot lacks.
+  for (const TableSchema* table : tables) {
+    context_.used_trees.record_read(*table, table->get_clustered_index());
+  }
+  portal.snapshot = std::move(snapshot);
   return true;
 }
 
-std::uint64_t StatementExecutor::count_input_changes(const Plan& plan) const {
-  const UsedTrees& uses = context_.used_trees;
-  std::uint64_t change_count = 0;
-  for (const TableSchema* table : list_scanned_tables(plan)) {
-    change_count += uses.get_write_count(*table) + uses.get_altered_table_ids().count(table->id);
-  }
-  return change_count;
+bool StatementExecutor::has_changed_table(const TableSchema* table) const {
+  const Catalog& committed_catalog = *context_.transaction_state.execution.snapshot_catalog;
+  return context_.used_trees.has_written(*table) ||
+         context_.used_trees.get_altered_table_ids().contains(table->id) ||
+         committed_catalog.find_object<TableSchema>(table->id) == nullptr;
 }
 
-Result<CommandTag> StatementExecutor::start_deferred_query(Portal& portal, DeferredStart start) {
+Result<void> StatementExecutor::read_portal(Portal& portal,
+                                            absl::FunctionRef<Result<void>()> read) {
+  if (!portal.snapshot) return read();
+  const PortalSnapshot& snapshot = *portal.snapshot;
   TRY(transactions_.acquire_snapshot());
-  if (!start.needs_buffering) return start_query(portal.statement, portal.parameters, portal);
-  Transaction& transaction = *context_.transaction;
-  const absl::Cleanup show_all_writes = [&] { transaction.limit_visible_writes(std::nullopt); };
-  if (count_input_changes(*portal.plan->plan) != start.input_change_count) {
-    if (!transaction.get_write_count()) {
-      return make_error(ErrorCode::kFeatureNotSupported,
-                        "the first fetch of a query with side effects after a change of its tables "
-                        "is not supported in a transaction that is large or changes the schema");
-    }
+  Transaction& transaction = snapshot.transaction ? *snapshot.transaction : *context_.transaction;
+  const ContextScope scope(context_, transaction,
+                           snapshot.catalog ? *snapshot.catalog : *context_.catalog);
+  transaction.limit_visible_writes(snapshot.write_count);
+  Result<void> result = read();
+  transaction.limit_visible_writes(std::nullopt);
+  // The portal can survive the ROLLBACK TO that follows.
+  if (!result) {
+    portal.tag.emplace();
+    portal.rows.close_with_error(
+        make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                   "portal cannot be run, because an earlier fetch has failed")
+            .value());
+  }
+  return result;
+}
+
+Result<CommandTag> StatementExecutor::start_deferred_query(Portal& portal) {
+  CommandTag tag;
+  TRY(read_portal(portal, [&]() -> Result<void> {
     // In a replay, the query would see the later writes.
-    context_.transaction_state.replay_log.stop_recording();
-    transaction.limit_visible_writes(start.write_count);
-  }
-  const bool takes_locks = takes_transaction_advisory_lock(*portal.plan->plan);
-  const CommandTag tag = TRY(start_query(portal.statement, portal.parameters, portal));
-  TRY(portal.rows.buffer_remaining_rows());
-  // The buffered rows survive a rollback to a later savepoint, so their locks have to.
-  if (const SessionLocks* locks = takes_locks ? context_.find_locks() : nullptr) {
-    for (Savepoint& savepoint : context_.transaction_state.execution.savepoints) {
-      if (savepoint.portal_creation_count > portal.creation_index) {
-        savepoint.lock_count = locks->get_transaction_lock_count();
-      }
+    if (portal.snapshot && portal.snapshot->write_count &&
+        portal.snapshot->write_count != context_.transaction->get_write_count()) {
+      context_.transaction_state.replay_log.stop_recording();
     }
-  }
+    tag = TRY(start_query(portal.statement, portal.parameters, portal));
+    return {};
+  }));
   return tag;
 }
 
@@ -162,8 +181,8 @@ Result<void> StatementExecutor::start_portal(Portal& portal, bool is_standalone)
                               utility.body);
           },
           [&](const auto&) {
-            return portal.deferred_start ? start_deferred_query(portal, *portal.deferred_start)
-                                         : start_query(portal.statement, portal.parameters, portal);
+            return portal.snapshot ? start_deferred_query(portal)
+                                   : start_query(portal.statement, portal.parameters, portal);
           },
       },
       statement.get_syntax()->body);
@@ -177,14 +196,14 @@ Result<void> StatementExecutor::start_portal(Portal& portal, bool is_standalone)
 
 Result<std::uint64_t> StatementExecutor::send_rows(Portal& portal, std::uint64_t row_limit) {
   std::uint64_t row_count = 0;
-  while (true) {
-    Result<std::optional<std::span<const Value>>> result = portal.rows.read_row();
-    if (!result) return transactions_.confirm_failure(std::move(result.error()));
-    const std::optional<std::span<const Value>> row = *result;
-    if (!row) break;
-    TRY(context_.sink.add_row(*row, *portal.columns, portal.result_formats));
-    if (++row_count == row_limit) break;
-  }
+  Result<void> result = read_portal(portal, [&]() -> Result<void> {
+    while (const std::optional<std::span<const Value>> row = TRY(portal.rows.read_row())) {
+      TRY(context_.sink.add_row(*row, *portal.columns, portal.result_formats));
+      if (++row_count == row_limit) break;
+    }
+    return {};
+  });
+  if (!result) return transactions_.confirm_failure(std::move(result.error()));
   if (std::exchange(portal.confirms_empty_result, false) && row_count == 0 &&
       transactions_.has_snapshot()) {
     TRY(context_.transaction->confirm_statement());
@@ -209,7 +228,6 @@ Result<CommandTag> StatementExecutor::start_query(
   const std::shared_ptr<CachedPlan> cached_plan = portal.plan
                                                       ? std::exchange(portal.plan, nullptr)
                                                       : TRY(transactions_.begin_query(*statement));
-  portal.deferred_start.reset();
   const StatementKind kind = cached_plan->kind;
   const Plan& plan = *cached_plan->plan;
   TRY(check_plan_privileges(context_, plan));

@@ -34,8 +34,8 @@ class StatementExecutor {
   // statement to start must be that of portal.
   Result<void> plan_portal(Portal& portal);
 
-  // Call at the Bind of a query. If it can have side effects, only takes its snapshot and returns
-  // true. A later start_portal then reads the state at this call.
+  // Call at the Bind or DECLARE of a query. If it can have side effects, only takes its snapshot
+  // and returns true. Each later fetch then reads the state at this call.
   Result<bool> try_defer_portal(Portal& portal);
 
   // Executes the statement of portal, up to its first row. is_standalone says that the statement is
@@ -50,10 +50,11 @@ class StatementExecutor {
  private:
   Result<CommandTag> start_query(const std::shared_ptr<PreparedStatement>& statement,
                                  std::span<const Value> parameters, Portal& portal);
-  Result<CommandTag> start_deferred_query(Portal& portal, DeferredStart start);
-  // Returns a number that grows when the transaction writes or first alters a table that plan
-  // scans.
-  [[nodiscard]] std::uint64_t count_input_changes(const Plan& plan) const;
+  Result<CommandTag> start_deferred_query(Portal& portal);
+  // Returns whether the transaction has created, altered or written table.
+  [[nodiscard]] bool has_changed_table(const TableSchema* table) const;
+  // Calls read, with the state of portal.snapshot in the context if there is one.
+  Result<void> read_portal(Portal& portal, absl::FunctionRef<Result<void>()> read);
   Result<CommandTag> execute_copy(const ast::CopyStatement& statement, const Portal& portal);
   Result<std::uint64_t> execute_copy_in(const ast::CopyStatement& statement, const Portal& portal);
   Result<void> prepare_write(std::string_view command, StatementKind kind = StatementKind::kWrite);

@@ -370,7 +370,6 @@ Result<void> TransactionController::execute_savepoint_command(
     savepoints.erase(std::prev(savepoint.base()), savepoints.end());
     return {};
   }
-  portals_.close_running_portals();
   portals_.close_portals_since(savepoint->portal_creation_count);
   if (has_snapshot()) context_.transaction->roll_back_to(savepoint->id);
   context_.settings.roll_back_to(savepoint->settings);

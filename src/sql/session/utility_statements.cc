@@ -203,7 +203,10 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::DeclareCursor& 
   }
   const std::shared_ptr<Portal> cursor =
       TRY(portals_.create_portal(statement.name, portal.statement));
-  cursor->tag = TRY(start_query(portal.statement, portal.parameters, *cursor));
+  cursor->parameters = portal.parameters;
+  if (statement.is_holdable || !TRY(try_defer_portal(*cursor))) {
+    cursor->tag = TRY(start_query(cursor->statement, cursor->parameters, *cursor));
+  }
   if (statement.is_holdable) {
     TRY(cursor->rows.hold_remaining_rows());
     cursor->is_holdable = true;
@@ -213,9 +216,7 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::DeclareCursor& 
 
 Result<CommandTag> StatementExecutor::execute_utility(const ast::Fetch& statement, Portal& portal) {
   const std::shared_ptr<Portal> cursor = TRY(portals_.get_portal(statement.cursor_name));
-  if (cursor->deferred_start) {
-    cursor->tag = TRY(start_deferred_query(*cursor, *cursor->deferred_start));
-  }
+  if (cursor->snapshot && !cursor->tag) cursor->tag = TRY(start_deferred_query(*cursor));
   if (!cursor->tag) {
     return make_error(ErrorCode::kFeatureNotSupported,
                       R"(FETCH from portal "{}", which has not been executed, is not supported)",
@@ -224,11 +225,14 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::Fetch& statemen
   const std::uint64_t limit =
       statement.row_count.value_or(std::numeric_limits<std::uint64_t>::max());
   std::uint64_t row_count = 0;
-  for (; row_count < limit; ++row_count) {
-    const std::optional<std::span<const Value>> row = TRY(cursor->rows.read_row());
-    if (!row) break;
-    if (!statement.is_move) TRY(portal.rows.add_row(context_, *row));
-  }
+  TRY(read_portal(*cursor, [&]() -> Result<void> {
+    for (; row_count < limit; ++row_count) {
+      const std::optional<std::span<const Value>> row = TRY(cursor->rows.read_row());
+      if (!row) break;
+      if (!statement.is_move) TRY(portal.rows.add_row(context_, *row));
+    }
+    return {};
+  }));
   return make_counted_tag(statement.is_move ? "MOVE" : "FETCH", row_count);
 }
 

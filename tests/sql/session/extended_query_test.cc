@@ -100,10 +100,66 @@ TEST_P(UnfetchedPortalTest, KeepsTheLocksOfItsRowsAfterARollbackOfItsFirstFetch)
   EXPECT_THAT(peer_.select_rows("SELECT pg_try_advisory_xact_lock(2)"), has_responses("f"));
 }
 
-TEST_P(UnfetchedPortalTest, RefusesAFetchThatWouldSeeLaterWrites) {
-  bind_portal("SELECT id, nextval('numbers') FROM parcels");
-  session_.run_statements("CREATE TABLE notes (id int); UPDATE parcels SET id = 2");
-  EXPECT_THAT(session_.execute_batch({ExecuteRequest{"p"}}), has_responses("ERROR 0A000"));
+TEST_P(UnfetchedPortalTest, HidesLaterWritesAndSchemaChanges) {
+  session_.run_statements("INSERT INTO parcels SELECT generate_series(2, 5000); COMMIT");
+  for (const char* earlier_sql :
+       {"SELECT", "UPDATE parcels SET id = 5001 - id", "CREATE TABLE notes AS SELECT 1 AS id"}) {
+    for (const char* later_sql :
+         {"COMMENT ON TABLE parcels IS 'freight'", "TRUNCATE parcels", "DROP TABLE parcels",
+          "CREATE TABLE depots (id int); DELETE FROM parcels WHERE id % 2 = 0",
+          "ALTER TABLE parcels ADD note text; UPDATE parcels SET id = 0, note = repeat('x', 99)"}) {
+      session_.run_statements("BEGIN ISOLATION LEVEL " + GetParam() + "; " + earlier_sql);
+      bind_portal("SELECT sum(id), pg_try_advisory_xact_lock(1) FROM parcels");
+      session_.run_statements(later_sql);
+      EXPECT_THAT(session_.execute_batch({ExecuteRequest{"p"}}),
+                  has_responses("12502500|t", "SELECT 1"))
+          << earlier_sql << "; " << later_sql;
+      session_.run_statements("ROLLBACK");
+    }
+  }
+}
+
+TEST_P(UnfetchedPortalTest, ReadsTheSystemTablesAtItsBind) {
+  bind_portal("SELECT count(*), nextval('numbers') FROM pg_class WHERE relname = 'notes'");
+  session_.run_statements("CREATE TABLE notes (id int)");
+  EXPECT_THAT(session_.execute_batch({ExecuteRequest{"p"}}), has_responses("0|1", "SELECT 1"));
+}
+
+TEST_P(UnfetchedPortalTest, CursorComputesOnlyTheFetchedRows) {
+  session_.run_statements(
+      "INSERT INTO parcels SELECT generate_series(2, 5000); COMMIT AND CHAIN;"
+      "DECLARE c CURSOR FOR SELECT id, nextval('numbers') FROM parcels;"
+      "DELETE FROM parcels WHERE id = 1");
+  EXPECT_THAT(session_.select_rows("FETCH c"), has_responses("1|1"));
+  session_.run_statements(
+      "SAVEPOINT first; ALTER TABLE parcels ADD note text; MOVE 998 c;"
+      "UPDATE parcels SET id = 0, note = repeat('x', 99); MOVE 2000 c");
+  EXPECT_THAT(session_.select_rows("FETCH c"), has_responses("3000|3000"));
+  EXPECT_THAT(session_.select_rows("SELECT count(*), max(id) FROM parcels"),
+              has_responses("4999|0"));
+  session_.run_statements("ROLLBACK TO first");
+  EXPECT_THAT(session_.select_rows("FETCH c"), has_responses("3001|3001"));
+  session_.run_statements("COMMIT");
+  EXPECT_THAT(session_.select_rows("SELECT min(id), nextval('numbers') FROM parcels"),
+              has_responses("2|3002"));
+}
+
+TEST_P(UnfetchedPortalTest, SuspendedPortalLocksOnlyTheFetchedRows) {
+  peer_.run_statements("INSERT INTO parcels VALUES (2), (3)");
+  session_.execute_batch(
+      {ParseRequest{.sql = "SELECT id FROM parcels WHERE pg_try_advisory_xact_lock(id)"},
+       BindRequest{.portal_name = "p"}, ExecuteRequest{"p", 1}});
+  peer_.run_statements("INSERT INTO parcels VALUES (4)");
+  session_.run_statements("INSERT INTO parcels VALUES (5)");
+  EXPECT_THAT(peer_.select_rows("SELECT pg_try_advisory_lock(2)"), has_responses("t"));
+  EXPECT_THAT(session_.select_rows("FETCH ALL p"), has_responses("3"));
+}
+
+TEST_P(UnfetchedPortalTest, CannotContinueAfterAFailedFetch) {
+  session_.run_statements(
+      "DECLARE c CURSOR FOR SELECT nextval('numbers') / (id - 1) FROM parcels; SAVEPOINT first");
+  EXPECT_THAT(session_.execute_query("FETCH c"), has_responses("ERROR 22012"));
+  EXPECT_EQ(session_.execute_query("ROLLBACK TO first; FETCH c").back(), "ERROR 55000");
 }
 
 TEST_P(UnfetchedPortalTest, FailsOnlyAtTheFetchOfTheInvalidRow) {
@@ -123,6 +179,15 @@ TEST_F(ExtendedQueryTest, UnexecutedPortalOfAOneShotTransactionHasNoSideEffect) 
   add_statement("INSERT INTO parcels VALUES (1)");
   EXPECT_EQ(session_.execute_batch(requests_).back(), "INSERT 0 1");
   EXPECT_THAT(session_.select_rows("SELECT nextval('numbers')"), has_responses("1"));
+}
+
+TEST_F(ExtendedQueryTest, SerializableCommitValidatesTheReadsOfADeferredCursor) {
+  session_.run_statements(
+      "BEGIN ISOLATION LEVEL SERIALIZABLE;"
+      "DECLARE c CURSOR FOR SELECT pg_try_advisory_xact_lock(id) FROM parcels;"
+      "CREATE TABLE notes (id int); FETCH ALL c");
+  peer_.run_statements("INSERT INTO parcels VALUES (1)");
+  EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("ERROR 40001"));
 }
 
 TEST_F(ExtendedQueryTest, DiscardAllMustBeAloneInItsTransaction) {

@@ -7,12 +7,14 @@ import argparse
 from harness import BugFound, run_reproduction, start_cluster
 
 
-def reproduce_bug(options: argparse.Namespace) -> None:
+def reproduce_bug(options: argparse.Namespace, locking_clause: str = "") -> None:
     with start_cluster(options, "--writers", 1) as cluster:
         connection = cluster.open_connection()
         connection.execute("CREATE SEQUENCE numbers CACHE 1; CREATE TABLE jobs AS SELECT 1 AS id")
         with connection.transaction():
-            connection.execute("DECLARE c CURSOR FOR SELECT nextval('numbers') FROM jobs")
+            connection.execute(
+                f"DECLARE c CURSOR FOR SELECT nextval('numbers') FROM jobs {locking_clause}"
+            )
             if not options.control:
                 connection.execute("INSERT INTO jobs VALUES (2)")
         [(value,)] = connection.execute("SELECT nextval('numbers')").fetchall()
@@ -20,4 +22,5 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         raise BugFound(f"expected 1 from the first fetched nextval, actual {value}")
 
 
-run_reproduction(reproduce_bug)
+if __name__ == "__main__":
+    run_reproduction(reproduce_bug)
