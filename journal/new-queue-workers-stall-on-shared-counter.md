@@ -1,4 +1,4 @@
-# `READ COMMITTED` queue workers that update one counter stall (open)
+# `READ COMMITTED` queue workers that update one counter stall
 
 ## Found by
 
@@ -10,12 +10,22 @@ Eight workers made 19 commits in 8 s, and 29 at commit `9e4685c`. A `SKIP LOCKED
 
 ## Cause
 
-Not established. Probably the losers' retries reserve the queue's leaves, which each lock request must validate.
+A priority inversion. A retry had the turn on the counter's page. Its `SKIP LOCKED` requested the row's lock in
+an independent transaction, which validates the job's leaf and had the youngest priority. That request queued
+behind other retries, which claimed the leaf while they waited for the counter. So the turn expired, and the
+longer execution lengthened the next turn.
 
 ## Fix
 
-Not attempted.
+While a transaction has reserved pages, its session's independent transactions have its priority. Eight workers
+on two writers then made 414 to 455 commits in 5 s instead of 42, on a busy machine. The longest transaction took
+0.16 s instead of 2.4 s.
+
+## Cost
+
+None.
 
 ## Test
 
-`tests/known_issues/queue_workers_stall_on_shared_counter.py`, an expected failure that depends on timing.
+`BlockedRetryTest.NestedTransactionPassesTheWaitersOfItsParent`,
+`tests/regressions/queue_workers_stall_on_shared_counter.py`

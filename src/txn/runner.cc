@@ -33,6 +33,12 @@ Runner::~Runner() {
   retry_state_ = {};
 }
 
+std::unique_ptr<TransactionRunner> Runner::create_nested_runner() {
+  auto runner = std::make_unique<Runner>(services_);
+  runner->parent_ = this;
+  return runner;
+}
+
 Result<void> Runner::run_one_shot(const TransactionOptions& options, Body body) {
   Monitor& monitor = writer_.get_monitor();
   const MonitorScope scope(monitor.is_shared() && !retry_state_.ticket ? nullptr : &monitor);
@@ -42,6 +48,10 @@ Result<void> Runner::run_one_shot(const TransactionOptions& options, Body body) 
                                                   .ticket = std::move(retry_state_.ticket)}
                                      : create_retry_state(TurnKind::kShared);
   retry_state_.ticket.reset();
+  // It would otherwise queue behind the transactions that wait for the turn of its parent to end.
+  if (parent_ != nullptr && parent_->retry_state_.ticket) {
+    retry_state.priority = parent_->retry_state_.priority;
+  }
   retry_state.may_run_unlocked = monitor.is_shared();
   has_confirmed_failure_ = false;
   Result<void> result = run_with_retries(

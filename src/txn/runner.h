@@ -20,6 +20,7 @@ class Runner final : public TransactionRunner {
   Runner& operator=(const Runner&) = delete;
   ~Runner() override;
 
+  std::unique_ptr<TransactionRunner> create_nested_runner() override;
   Result<std::unique_ptr<Transaction>> begin(const TransactionOptions& options) override;
   Result<void> commit(std::unique_ptr<Transaction> transaction) override;
   void release_turn() override;
@@ -176,6 +177,8 @@ class Runner final : public TransactionRunner {
   Writer& writer_;
   ClientFiber fiber_;
   std::function<std::string(TreeId)> describe_tree_;
+  // See create_nested_runner.
+  const Runner* parent_ = nullptr;
 
   // Of the open interactive transaction, or left by a loser for the client's retry.
   RetryState retry_state_;

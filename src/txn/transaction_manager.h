@@ -52,6 +52,10 @@ class TransactionRunner {
 
   virtual ~TransactionRunner() = default;
 
+  // Returns a runner for the independent transactions that those of this one wait for. They have
+  // the priority of this one while it has reserved pages. The result must not outlive this.
+  virtual std::unique_ptr<TransactionRunner> create_nested_runner() = 0;
+
   // Starts an interactive transaction. It sees committed data only, so its results may be sent at
   // once. Without writes or validated reads, its commit is immediate and cannot fail.
   virtual Result<std::unique_ptr<Transaction>> begin(const TransactionOptions& options) = 0;

@@ -20,7 +20,7 @@ SessionContext::SessionContext(SharedState& shared_state, ResultSink& result_sin
       sink(result_sink),
       process_id(options.process_id),
       runner(shared.transaction_manager.create_runner()),
-      independent_runner(shared.transaction_manager.create_runner()),
+      independent_runner(runner->create_nested_runner()),
       close_connection(options.close_connection) {
   user_name = options.user_name;
   role_id = options.role_id;

@@ -45,5 +45,35 @@ TEST_F(BlockedRetryTest, YoungerWriteDoesNotPassIt) {
   });
 }
 
+TEST_F(BlockedRetryTest, NestedTransactionPassesTheWaitersOfItsParent) {
+  const TreeId counter = get_tree(0);
+  const TreeId queue = get_tree(1);
+  const auto write_both_trees = [=](Transaction& transaction) -> Result<void> {
+    TRY(make_increment(queue)(transaction));
+    return make_increment(counter)(transaction);
+  };
+  constexpr std::size_t kQueueRowCount = 60;
+  commit_rows(queue, kQueueRowCount);
+  run_script([&](TransactionRunner& runner) -> Result<void> {
+    std::unique_ptr<Transaction> retry = TRY(begin_retry(runner, counter));
+    const std::shared_ptr<TransactionRunner> rival = create_runner();
+    // A loser with many pages reserves all of them.
+    for (int loss_count = 0; loss_count < 2; ++loss_count) {
+      std::unique_ptr<Transaction> loser = TRY(rival->begin({.requires_current_data = true}));
+      TRY(write_both_trees(*loser));
+      TRY(put_rows(*loser, queue, kQueueRowCount));
+      TRY(create_runner()->run_one_shot({}, make_increment(queue)));
+      EXPECT_FALSE(rival->commit(std::move(loser)));
+    }
+    const auto has_rival_begun = std::make_shared<bool>(false);
+    get_cluster().find_writer(kWriterA)->clients.spawn(
+        [=] { *has_rival_begun = rival->begin({.requires_current_data = true}).has_value(); });
+    sleep_fiber(5ms);
+    TRY(runner.create_nested_runner()->run_one_shot({}, make_increment(queue)));
+    EXPECT_FALSE(*has_rival_begun);
+    return runner.commit(std::move(retry));
+  });
+}
+
 }  // namespace
 }  // namespace quorate::simulation

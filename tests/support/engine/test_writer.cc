@@ -17,7 +17,14 @@ constexpr TreeId kForcedConflictTree = get_system_tree(1023);
 class BlockingRunner final : public TransactionRunner {
  public:
   BlockingRunner(TestWriter& writer, TransactionManager& engine)
-      : writer_(writer), engine_(engine), target_(engine.create_runner()), caller_(volume_) {}
+      : BlockingRunner(writer, engine, engine.create_runner()) {}
+  BlockingRunner(TestWriter& writer, TransactionManager& engine,
+                 std::unique_ptr<TransactionRunner> target)
+      : writer_(writer), engine_(engine), target_(std::move(target)), caller_(volume_) {}
+
+  std::unique_ptr<TransactionRunner> create_nested_runner() override {
+    return std::make_unique<BlockingRunner>(writer_, engine_, target_->create_nested_runner());
+  }
 
   Result<std::unique_ptr<Transaction>> begin(const TransactionOptions& options) override {
     ++writer_.interactive_count;
