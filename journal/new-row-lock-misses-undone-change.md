@@ -1,4 +1,4 @@
-# `SKIP LOCKED` and `NOWAIT` miss an undone change before their lock (open)
+# `SKIP LOCKED` and `NOWAIT` missed an undone change before their lock
 
 ## Found by
 
@@ -6,18 +6,33 @@ A review of the fix for [later changes](new-plain-lock-misses-skip-locked-holder
 
 ## Symptom
 
-Under `REPEATABLE READ`, another transaction updates a row between the snapshot and the lock, and leaves its
-value the same. The lock is granted, where PostgreSQL gives `40001`.
+Under `REPEATABLE READ`, another transaction updated a row between the snapshot and the lock, and left its
+value the same. The lock was granted, where PostgreSQL gives `40001`.
 
 ## Cause
 
-The acquisition compares values, and the watch of the row starts only there.
+The acquisition compared values, and the watch of the row started only there.
 
 ## Fix
 
-Not attempted. Failing on any change of the leaf would fail nearly every worker of a queue. An exact answer
-needs the redo since the snapshot, which writers do not keep.
+Each writer keeps the last 16 MiB of log entries (`RedoHistory`). The acquisition follows the row through
+them from the snapshot on. A write counts as a change, and a lock does not, as in PostgreSQL. A rebase now keeps
+that difference in its redo.
+
+If the history does not tell, the lock is granted, and the commit also validates the reads of the first
+statement. The result is then that of a later snapshot.
+
+| Rejected | Why |
+|---|---|
+| Failing on any change of the leaf | It fails nearly every worker of a queue |
+| Only that validation, without a history | Workers whose first statement counts the queue would stall |
+
+## Cost
+
+16 MiB per writer, and one copy of each log entry. A lock request indexes the entries that it has to search.
 
 ## Test
 
-`tests/known_issues/row_lock_misses_undone_change.py`, an expected failure.
+`RowLockHolderTest.RepeatableReadRefusesARowThatWasWrittenSinceTheSnapshot`,
+`RowLockHolderTest.ValidatesAllReadsIfTheRedoSinceTheSnapshotIsUnknown` and
+`tests/regressions/row_lock_misses_undone_change.py`

@@ -8,7 +8,7 @@
 #include <span>
 #include <string_view>
 
-#include "page/page_id.h"
+#include "page/redo.h"
 
 namespace quorate {
 
@@ -27,9 +27,25 @@ struct PageChange {
   std::string_view redo;
 };
 
-// Returns the location of the entry of key after one transaction, whose changes are in page order
-// and include location.page. Returns nothing if it may have written or locked the entry.
-std::optional<EntryLocation> follow_entry(EntryLocation location, std::string_view key,
-                                          std::span<const PageChange> changes);
+// What transactions have done to an entry. Of several uses, the greatest applies.
+enum class EntryUse : std::uint8_t { kNone, kSharedLock, kExclusiveLock, kUnknown, kWrite };
+
+struct EntryTrace {
+  // Absent from kUnknown on.
+  std::optional<EntryLocation> location;
+  EntryUse use = EntryUse::kNone;
+};
+
+// Follows the entry of key, which has had use so far, through one transaction. Its changes
+// are in page order. The result is kUnknown if none of them replaces the version of location.
+EntryTrace follow_entry(EntryLocation location, EntryUse use, std::string_view key,
+                        std::span<const PageChange> changes);
+
+// Adds an operation without effect that names the entry at index as locked by FOR SHARE.
+void mark_shared_lock(PageEditor editor, std::size_t index);
+
+// Returns whether redo consists of such marks, none of which names excluded_index.
+[[nodiscard]] bool has_only_shared_locks(std::string_view redo,
+                                         std::optional<std::size_t> excluded_index);
 
 }  // namespace quorate

@@ -31,7 +31,8 @@ Result<bool> store_at_level(PageSource& source, TreeId tree, std::uint8_t level,
     const auto index = static_cast<std::uint16_t>(position.index);
     const bool exists = position.has_key(key);
     if (exists && on_existing_key == OnExistingKey::kKeep) return false;
-    if (exists && image.get_value(index).size() == value.size()) {
+    // The patch of an empty value would be that of a lock (see entry_tracking.h).
+    if (exists && !value.empty() && image.get_value(index).size() == value.size()) {
       const PatchValue patch = make_patch(index, image.get_value(index), value);
       source.edit_page(std::move(page)).apply(patch);
       return false;

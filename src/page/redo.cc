@@ -110,7 +110,8 @@ bool uses_entries(std::string_view redo) {
   for (Decoder decoder(redo); !decoder.is_at_end();) {
     CHECK(decoder.read(operation));
     if (std::holds_alternative<PatchValue>(operation) ||
-        std::holds_alternative<EraseEntry>(operation)) {
+        std::holds_alternative<EraseEntry>(operation) ||
+        std::holds_alternative<CompressedRedo>(operation)) {
       return true;
     }
   }

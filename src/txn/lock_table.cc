@@ -1,6 +1,8 @@
 #include "txn/lock_table.h"
 
+#define XXH_INLINE_ALL
 #include <fmt/format.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <map>
@@ -8,6 +10,7 @@
 
 #include "base/checksum.h"
 #include "base/codec.h"
+#include "btree/tree_cursor.h"
 #include "txn/internal_trees.h"
 
 namespace quorate {
@@ -65,6 +68,17 @@ struct WaitGraph {
 };
 
 }  // namespace
+
+LockName make_row_lock_name(std::uint32_t relation_id, std::string_view row_key) {
+  return {.relation_id = relation_id, .key = XXH3_64bits(row_key.data(), row_key.size())};
+}
+
+Result<bool> has_lock_request(TreeReader& view, const LockName& name,
+                              absl::FunctionRef<void(TreeId, const PageHandle&)> observe_leaf) {
+  const TreeId tree = get_lock_tree(name);
+  return TreeCursor(view, tree, get_queue_range(name), ScanDirection::kForward)
+      .advance([&](const PageHandle& leaf) { observe_leaf(tree, leaf); });
+}
 
 Result<LockQueue> read_lock_queue(Transaction& transaction, const LockName& name, ReadMode mode) {
   LockQueue queue;

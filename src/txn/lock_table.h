@@ -10,6 +10,7 @@
 #include <span>
 #include <vector>
 
+#include "btree/page_source.h"
 #include "txn/transaction_manager.h"
 
 namespace quorate {
@@ -57,6 +58,11 @@ struct LockRequest {
 // The requests for one name, in order.
 using LockQueue = std::vector<LockRequest>;
 
+[[nodiscard]] LockName make_row_lock_name(std::uint32_t relation_id, std::string_view row_key);
+
+// Returns whether view has a request for name, even an expired one.
+Result<bool> has_lock_request(TreeReader& view, const LockName& name,
+                              absl::FunctionRef<void(TreeId, const PageHandle&)> observe_leaf);
 Result<LockQueue> read_lock_queue(Transaction& transaction, const LockName& name, ReadMode mode);
 Result<void> validate_lock_queue(Transaction& transaction, const LockName& name);
 Result<std::vector<LockQueue>> read_all_lock_queues(Transaction& transaction);

@@ -9,6 +9,7 @@
 #include "txn/dropped_trees.h"
 #include "txn/internal_trees.h"
 #include "txn/key_markers.h"
+#include "txn/lock_table.h"
 
 namespace quorate {
 namespace {
@@ -151,7 +152,7 @@ PageRef PageTransaction::lock_entry(EntryPosition position) {
   const PageId leaf = position.page.id;
   // No watch follows a row to a page that has been spilled.
   if (buffer_.find_access(leaf) == nullptr) return std::move(position.page.image);
-  if (rebaser_) rebaser_->mark_last_key_used();
+  if (rebaser_) rebaser_->mark_last_key_used(EntryUse::kExclusiveLock);
   if (buffer_.get_page_count() > kMaxEntryLockPageCount) {
     observe_all_entries(tree_, position.page, ReadMode::kExclusive);
   } else {
@@ -197,7 +198,7 @@ Result<bool> PageTransaction::insert(TreeId tree, std::string_view key, std::str
 Result<void> PageTransaction::put(TreeId tree, std::string_view key, std::string_view value) {
   TRY(begin_operation(tree, key));
   last_leaf_.reset();
-  if (rebaser_) rebaser_->mark_last_key_used();
+  if (rebaser_) rebaser_->mark_last_key_used(EntryUse::kWrite);
   TRY(store_entry(*this, tree, key, value, OnExistingKey::kReplace));
   return finish_write();
 }
@@ -205,7 +206,7 @@ Result<void> PageTransaction::put(TreeId tree, std::string_view key, std::string
 Result<bool> PageTransaction::erase(TreeId tree, std::string_view key) {
   TRY(begin_operation(tree, key));
   last_leaf_.reset();
-  if (rebaser_) rebaser_->mark_last_key_used();
+  if (rebaser_) rebaser_->mark_last_key_used(EntryUse::kWrite);
   const bool is_erased = TRY(erase_entry(*this, tree, key));
   if (!is_erased) TRY(observe_key(tree, key));
   return is_erased;
@@ -227,8 +228,26 @@ Result<void> PageTransaction::write_derived(TreeId tree, std::string_view key,
   return {};
 }
 
-Result<void> PageTransaction::record_shared_lock(TreeId tree) {
+Result<void> PageTransaction::record_shared_lock(TreeId tree, std::uint32_t relation_id,
+                                                 std::string_view key) {
+  // A validation of these leaves would lose to the requests for all other names.
+  const auto confirm_leaf = [&](TreeId lock_tree, const PageHandle& leaf) {
+    freshness_.record_read({lock_tree, leaf.id, leaf.version, leaf.image->get_right_sibling()});
+  };
+  if (TRY(has_lock_request(view_, make_row_lock_name(relation_id, key), confirm_leaf))) {
+    TRY(log_shared_lock(tree, key));
+  }
   return set_shared_lock_marker(*this, view_, locate_shared_lock_marker(tree));
+}
+
+Result<void> PageTransaction::log_shared_lock(TreeId tree, std::string_view key) {
+  TRY(begin_operation(tree));
+  EntryPosition position = TRY(find_position(*this, tree, key));
+  const PageId leaf = position.page.id;
+  const bool is_spilled = spiller_.is_private(leaf) && buffer_.find_access(leaf) == nullptr;
+  if (is_spilled || !position.has_key(key)) return {};
+  mark_shared_lock(edit_page(std::move(position.page)), position.index);
+  return {};
 }
 
 Result<void> PageTransaction::apply_deferred_writes() {

@@ -83,7 +83,8 @@ class PageTransaction final : public Transaction, private PageSource {
   Result<void> write_derived(TreeId tree, std::string_view key,
                              std::optional<std::string_view> value) override;
   Result<std::shared_ptr<const RowWatch>> watch_row(TreeId tree, std::string_view key) override;
-  Result<void> record_shared_lock(TreeId tree) override;
+  Result<void> record_shared_lock(TreeId tree, std::uint32_t relation_id,
+                                  std::string_view key) override;
   void enforce_leaf_conflicts() override { rebaser_.reset(); }
   Result<TreeId> create_tree() override;
   Result<void> verify_tree(TreeId tree) override;
@@ -101,6 +102,9 @@ class PageTransaction final : public Transaction, private PageSource {
   Result<void> apply_sorted_writes(
       std::span<const RowBuffer::Write* const> writes,
       absl::FunctionRef<Result<void>(const RowBuffer::Write&)> handle_absent_key);
+
+  // Names the row at key, if there is one, in the redo. See shared_row_locks.h.
+  Result<void> log_shared_lock(TreeId tree, std::string_view key);
 
   // Confirms the leaves read so far (W10), or restarts a one-shot execution. Requires
   // FreshnessCheck::can_move_view.

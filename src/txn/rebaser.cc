@@ -96,12 +96,12 @@ bool Rebaser::try_rebase_leaf(PageAccess& access, const PageRef& newest) const {
     const std::optional<std::string_view> old_value = find_value(*before, key);
     if (find_value(*newest, key) != old_value) return false;
     const std::optional<std::string_view> new_value = find_value(*after, key);
-    if (recorded.is_used && new_value && new_value == old_value) {
+    if (recorded.use == EntryUse::kExclusiveLock && new_value && new_value == old_value) {
       PageEditor(make_exclusive(access.image), access.redo)
           .apply(
               PatchValue{.index = static_cast<std::uint16_t>(access.image->find_lower_bound(key))});
     }
-    return new_value == old_value ||
+    return (new_value == old_value && recorded.use != EntryUse::kWrite) ||
            replace_entry({make_exclusive(access.image), access.redo}, key, new_value);
   });
 }

@@ -4,6 +4,7 @@
 
 #include <string>
 
+#include "btree/entry_tracking.h"
 #include "writer/writer.h"
 
 namespace quorate {
@@ -17,8 +18,8 @@ class Rebaser {
   void record_key(TreeId tree, std::string_view key);
   // Records that it has locked, replaced or erased that entry, which the redo must show even if the
   // value is the same in the end.
-  void mark_last_key_used() {
-    if (!keys_.empty()) keys_.back().is_used = true;
+  void mark_last_key_used(EntryUse use) {
+    if (!keys_.empty()) keys_.back().use = use;
   }
   // Records that it depends on more of the tree's leaves than those entries.
   void exclude_tree(TreeId tree);
@@ -34,7 +35,7 @@ class Rebaser {
     TreeId tree = PageId::kNone;
     std::uint32_t offset = 0;
     std::uint32_t size = 0;
-    bool is_used = false;
+    EntryUse use = EntryUse::kNone;
   };
 
   // Returns false once the execution is too large to be rebased.

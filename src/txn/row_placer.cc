@@ -97,9 +97,10 @@ Result<void> RowPlacer::place_rows(PageTransaction& target) {
     if (!is_replayed && read.on_leaf_conflict == kIsolate) TRY(isolate_row(read, target));
   }
   if (Rebaser* const rebaser = target.find_rebaser()) record_reads(*rebaser);
-  return target.apply_sorted_writes(writes_, [&](const RowBuffer::Write& write) {
+  TRY(target.apply_sorted_writes(writes_, [&](const RowBuffer::Write& write) {
     return check_absent_key(write, target.get_view());
-  });
+  }));
+  return transaction_.log_shared_locks(target);
 }
 
 Result<void> RowPlacer::check_reads(PageTransaction& target, bool requires_same_reads) {
@@ -205,7 +206,9 @@ void RowPlacer::record_reads(Rebaser& rebaser) const {
 bool RowPlacer::has_unchecked_leaf(ReadView& new_view) const {
   const bool is_replayed = transaction_.get_options().is_replayed;
   return std::ranges::any_of(transaction_.get_reads(), [&](const KeyRead& read) {
-    return (is_replayed ? read.on_leaf_conflict != kIgnore : read.on_leaf_conflict == kIsolate) &&
+    return (is_replayed
+                ? read.on_leaf_conflict != kIgnore
+                : read.on_leaf_conflict == kIsolate && transaction_.has_earlier_use(read)) &&
            !read.has_same_leaves(new_view);
   });
 }
@@ -224,6 +227,7 @@ Result<void> RowPlacer::check_leaves(const KeyRead& read, ReadView& new_view) {
   for (const PageRead& leaf : read.leaves) {
     if (leaf.page == restructured_leaf_ || new_view.has_version(leaf)) continue;
     if (!TRY(is_only_restructured(view_, new_view, read.tree, leaf.page))) {
+      if (TRY(has_only_compatible_locks(services_, view_, new_view, read, leaf))) continue;
       return record_conflict(read.tree, leaf.page);
     }
     PROBE("txn.placed_after_restructuring");
@@ -239,7 +243,10 @@ Result<void> RowPlacer::check_watch(const KeyRead& read, PageTransaction& target
   ReadView& new_view = target.get_view();
   if (read.has_same_leaves(new_view)) return {};
   const auto [leaf, index] = TRY(find_position(new_view, read.tree, read.range.begin));
-  if (transaction_.get_watch(read).is_unused_until({leaf.id, leaf.version, index})) return {};
+  const EntryUse max_use =
+      read.mode == ReadMode::kExclusive ? EntryUse::kNone : EntryUse::kSharedLock;
+  if (transaction_.get_watch(read).is_unused_until({leaf.id, leaf.version, index}, max_use))
+    return {};
   // A speculation has no redo.
   if (new_view.is_speculative()) return new_view.request_restart();
   PROBE("txn.watched_row_used");

@@ -147,11 +147,30 @@ bool RowTransaction::has_buffered_work() {
 }
 
 void RowTransaction::mark_validated_reads() {
-  if (pages_->validates_all_reads()) {
-    for (KeyRead& read : reads_.get_reads_from(first_read_of_second_statement_)) {
+  if (pages_->validates_all_reads() || validates_first_statement_) {
+    for (KeyRead& read :
+         reads_.get_reads_from(validates_first_statement_ ? 0 : first_read_of_second_statement_)) {
       if (read.mode == ReadMode::kSnapshot) read.mode = ReadMode::kValidated;
     }
   }
+}
+
+Result<bool> RowTransaction::isolate_key(TreeId tree, std::string_view key,
+                                         const std::shared_ptr<const RowWatch>& watch) {
+  const EntryPosition origin = TRY(find_position(pages_->get_view(), tree, key));
+  const EntryUse use =
+      origin.has_key(key)
+          ? watch->find_earlier_use({origin.page.id, origin.page.version, origin.index})
+          : EntryUse::kUnknown;
+  if (!options_.is_read_committed) {
+    if (use == EntryUse::kWrite) return false;
+    // If no read has changed, the result is that of a snapshot after the possible write.
+    validates_first_statement_ |= use == EntryUse::kUnknown;
+  }
+  isolated_keys_.try_emplace({tree, std::string(key)},
+                             IsolatedKey{isolated_keys_.size(), reads_.get_next_number(), watch,
+                                         use > EntryUse::kSharedLock});
+  return true;
 }
 
 void RowTransaction::mark_isolated_reads() {
@@ -172,6 +191,8 @@ Result<void> RowTransaction::finish_execution() {
   TRY(enforce_limits());
   reads_.end_read();
   if (!is_buffering_ && !savepoints_.empty()) TRY(pages_->release_all_savepoints());
+  shared_locks_ = TRY(select_named_rows(services_.writer, fiber_, std::move(shared_locks_)));
+  if (!is_buffering_) TRY(log_shared_locks(*pages_));
   TRY(pages_->apply_deferred_writes());
   mark_validated_reads();
   mark_isolated_reads();
@@ -385,10 +406,26 @@ Result<void> RowTransaction::write_derived(TreeId tree, std::string_view key,
   return {};
 }
 
-Result<void> RowTransaction::record_shared_lock(TreeId tree) {
+Result<void> RowTransaction::record_shared_lock(TreeId tree, std::uint32_t relation_id,
+                                                std::string_view key) {
+  // Further rows are looked up in the lock table of the snapshot, which needs no memory.
+  if (!is_buffering_ && shared_locks_.size() >= services_.limits.max_logged_read_count) {
+    reads_.end_read();
+    return pages_->record_shared_lock(tree, relation_id, key);
+  }
+  if (!is_buffering_ || writes_.find_write(tree, key) == nullptr) {
+    shared_locks_.push_back({tree, relation_id, std::string(key)});
+  }
   const TreeKey marker = locate_shared_lock_marker(tree);
   if (is_buffering_ && writes_.find_write(marker.tree, marker.key) != nullptr) return {};
   return set_shared_lock_marker(*this, pages_->get_view(), marker);
+}
+
+Result<void> RowTransaction::log_shared_locks(PageTransaction& target) const {
+  for (const SharedRowLock& lock : shared_locks_) {
+    TRY(target.log_shared_lock(lock.tree, lock.key));
+  }
+  return {};
 }
 
 Result<TreeId> RowTransaction::create_tree() {
@@ -479,7 +516,7 @@ Result<void> RowTransaction::move_to_pages() {
 SavepointId RowTransaction::create_savepoint() {
   if (!is_buffering_) pages_->create_savepoint();
   savepoints_.push_back({reads_.get_next_number(), writes_.get_write_count(), altered_trees_.size(),
-                         isolated_keys_.size()});
+                         isolated_keys_.size(), shared_locks_.size()});
   return SavepointId{savepoints_.size() - 1};
 }
 
@@ -490,6 +527,7 @@ void RowTransaction::roll_back_to(SavepointId savepoint) {
   Savepoint& target = savepoints_.back();
   writes_.roll_back_to(target.write_count);
   altered_trees_.resize(target.altered_tree_count);
+  shared_locks_.resize(target.shared_lock_count);
   if (isolated_keys_.size() > target.isolated_key_count) {
     absl::erase_if(isolated_keys_, [&](const auto& entry) {
       return entry.second.earlier_key_count >= target.isolated_key_count;

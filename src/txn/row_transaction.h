@@ -6,6 +6,7 @@
 
 #include "txn/read_log.h"
 #include "txn/row_buffer.h"
+#include "txn/shared_row_locks.h"
 
 namespace quorate {
 
@@ -48,12 +49,10 @@ class RowTransaction final : public Transaction {
   Result<bool> insert_derived(TreeId tree, std::string_view key, std::string_view value) override;
   Result<void> write_derived(TreeId tree, std::string_view key,
                              std::optional<std::string_view> value) override;
-  void isolate_key(TreeId tree, std::string_view key,
-                   const std::shared_ptr<const RowWatch>& watch) override {
-    isolated_keys_.try_emplace({tree, std::string(key)},
-                               IsolatedKey{isolated_keys_.size(), reads_.get_next_number(), watch});
-  }
-  Result<void> record_shared_lock(TreeId tree) override;
+  Result<bool> isolate_key(TreeId tree, std::string_view key,
+                           const std::shared_ptr<const RowWatch>& watch) override;
+  Result<void> record_shared_lock(TreeId tree, std::uint32_t relation_id,
+                                  std::string_view key) override;
   void enforce_leaf_conflicts() override { options_.is_replayed = false; }
   Result<bool> may_have_written(TreeId tree, std::string_view key) override;
   [[nodiscard]] std::optional<std::size_t> get_write_count() const override {
@@ -83,6 +82,9 @@ class RowTransaction final : public Transaction {
   // unconfirmed afterwards, the vote round can confirm it.
   Result<void> finish_execution();
 
+  // Adds the shared locks that the redo must show to target. Requires finish_execution.
+  Result<void> log_shared_locks(PageTransaction& target) const;
+
   // Waits for the sync point, and fails with kSerializationFailure if the execution was stale.
   Result<void> confirm_execution();
 
@@ -100,6 +102,11 @@ class RowTransaction final : public Transaction {
   [[nodiscard]] const RowWatch& get_watch(const KeyRead& read) const {
     return *isolated_keys_.at({read.tree, read.range.begin}).watch;
   }
+  // Returns whether another transaction may have written or exclusively locked the row between the
+  // snapshot and the start of its watch. Requires a read with kIsolate.
+  [[nodiscard]] bool has_earlier_use(const KeyRead& read) const {
+    return isolated_keys_.at({read.tree, read.range.begin}).has_earlier_use;
+  }
 
  private:
   struct Savepoint {
@@ -107,6 +114,7 @@ class RowTransaction final : public Transaction {
     std::size_t write_count = 0;
     std::size_t altered_tree_count = 0;
     std::size_t isolated_key_count = 0;
+    std::size_t shared_lock_count = 0;
   };
 
   struct IsolatedKey {
@@ -114,6 +122,7 @@ class RowTransaction final : public Transaction {
     // The watch does not cover the reads before this one.
     std::uint64_t first_read_number = 0;
     std::shared_ptr<const RowWatch> watch;
+    bool has_earlier_use = false;
   };
 
   void mark_isolated_reads();
@@ -178,6 +187,7 @@ class RowTransaction final : public Transaction {
   std::size_t statement_count_ = 0;
   std::uint64_t first_read_of_statement_ = 0;
   std::uint64_t first_read_of_second_statement_ = 0;
+  bool validates_first_statement_ = false;
   // Because of an earlier lock, the statement keeps the snapshot but must not miss later commits.
   bool follows_lock_ = false;
   bool has_advanced_snapshot_ = false;
@@ -187,6 +197,7 @@ class RowTransaction final : public Transaction {
   bool has_tried_to_write_ = false;
   bool is_stale_ = false;
   absl::btree_map<TreeKey, IsolatedKey> isolated_keys_;
+  std::vector<SharedRowLock> shared_locks_;
 };
 
 }  // namespace quorate

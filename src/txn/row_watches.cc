@@ -3,61 +3,44 @@
 #include <algorithm>
 
 namespace quorate {
-namespace {
-
-std::vector<PageChange> list_changes(const AttemptRecords& attempt) {
-  std::vector<PageChange> changes;
-  changes.reserve(attempt.records.size());
-  for (const Record& record : attempt.records) {
-    changes.push_back({record.page, record.base_version, record.redo});
-  }
-  return changes;
-}
-
-// Returns the changes of this writer's undecided attempt that replaces the version of location.
-std::vector<PageChange> list_undecided_changes(const Writer& writer, EntryLocation location) {
-  std::vector<PageChange> changes;
-  for (const UndecidedAccess& undecided :
-       writer.get_pipeline().get_undecided().find_accesses(location.page)) {
-    if (!undecided.is_write || undecided.page->base_version != location.version) continue;
-    for (const PageAccess& access : undecided.attempt->pages) {
-      if (access.kind == RecordKind::kWrite) {
-        changes.push_back({access.page, access.base_version, access.redo});
-      }
-    }
-    break;
-  }
-  return changes;
-}
-
-}  // namespace
 
 RowWatch::RowWatch(RowWatchRegistry& registry, std::string_view key, EntryLocation location)
-    : registry_(registry), key_(key), location_(location) {
+    : registry_(registry), key_(key), start_(location), trace_{.location = location} {
   const MonitorScope lock = registry_.writer_.acquire_lock();
   registry_.watches_[location.page].push_back(this);
 }
 
 RowWatch::~RowWatch() {
   const MonitorScope lock = registry_.writer_.acquire_lock();
-  if (!location_) return;
-  const auto entry = registry_.watches_.find(location_->page);
+  if (!trace_.location) return;
+  const auto entry = registry_.watches_.find(trace_.location->page);
   std::erase(entry->second, this);
   if (entry->second.empty()) registry_.watches_.erase(entry);
 }
 
-bool RowWatch::is_unused_until(EntryLocation target) const {
+bool RowWatch::is_unused_until(EntryLocation target, EntryUse max_use) const {
   const Writer& writer = registry_.writer_;
   const MonitorScope lock = writer.acquire_lock();
-  if (!location_) return false;
+  if (trace_.use > max_use) return false;
   // The watch has passed target, so the vote will fail.
   const CommittedPage* const newest = writer.get_reader().find_version(target.page);
   if (newest != nullptr && newest->version > target.version) return true;
-  std::optional<EntryLocation> location = location_;
-  while (location && location != target) {
-    location = follow_entry(*location, key_, list_undecided_changes(writer, *location));
+  return trace_until(trace_, target) <= max_use;
+}
+
+EntryUse RowWatch::find_earlier_use(EntryLocation origin) const {
+  const MonitorScope lock = registry_.writer_.acquire_lock();
+  return trace_until({.location = origin}, start_);
+}
+
+EntryUse RowWatch::trace_until(EntryTrace trace, EntryLocation target) const {
+  for (std::size_t count = 0; trace.location && trace.location != target; ++count) {
+    if (count == RedoHistory::kMaxTracedVersionCount) return EntryUse::kUnknown;
+    const EntryLocation location = *trace.location;
+    trace = follow_entry(location, trace.use, key_,
+                         registry_.history_.find_changes(location.page, location.version));
   }
-  return location.has_value();
+  return trace.use;
 }
 
 void RowWatchRegistry::apply_attempt(const AttemptRecords& attempt) {
@@ -66,13 +49,13 @@ void RowWatchRegistry::apply_attempt(const AttemptRecords& attempt) {
   for (const Record& record : attempt.records) {
     const auto node = watches_.extract(record.page);
     if (!node) continue;
-    if (changes.empty()) changes = list_changes(attempt);
+    if (changes.empty()) changes = list_page_changes(attempt);
     for (RowWatch* const watch : node.mapped()) {
-      std::optional<EntryLocation>& location = watch->location_;
-      if (location && record.base_version >= location->version) {
-        location = follow_entry(*location, watch->key_, changes);
+      EntryTrace& trace = watch->trace_;
+      if (trace.location && record.base_version >= trace.location->version) {
+        trace = follow_entry(*trace.location, trace.use, watch->key_, changes);
       }
-      if (location) watches_[location->page].push_back(watch);
+      if (trace.location) watches_[trace.location->page].push_back(watch);
     }
   }
 }

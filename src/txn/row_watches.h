@@ -5,14 +5,13 @@
 #include <string>
 #include <vector>
 
-#include "btree/entry_tracking.h"
-#include "writer/writer.h"
+#include "txn/redo_history.h"
 
 namespace quorate {
 
 class RowWatchRegistry;
 
-// Follows one row through the commits that its writer applies, until one writes or locks it (W11).
+// Follows one row through the commits that its writer applies, and records their locks (W11).
 // Any thread may use it.
 class RowWatch {
  public:
@@ -23,22 +22,29 @@ class RowWatch {
   ~RowWatch();
 
   // A transaction has found the row at target, and will vote on that version of its leaf. Returns
-  // true if it cannot commit after a write or lock of the row since the start of the watch.
-  [[nodiscard]] bool is_unused_until(EntryLocation target) const;
+  // true if it cannot commit after a use of the row above max_use since the start of the watch.
+  [[nodiscard]] bool is_unused_until(EntryLocation target, EntryUse max_use) const;
+
+  // Returns the use of the row from origin until the start of the watch, which must have committed.
+  [[nodiscard]] EntryUse find_earlier_use(EntryLocation origin) const;
 
  private:
   friend class RowWatchRegistry;
 
+  // Requires the writer's lock.
+  [[nodiscard]] EntryUse trace_until(EntryTrace trace, EntryLocation target) const;
+
   RowWatchRegistry& registry_;
   std::string key_;
-  // Absent once a commit may have written or locked the row.
-  std::optional<EntryLocation> location_;
+  EntryLocation start_;
+  EntryTrace trace_;
 };
 
 // The watches of one writer. Requires its lock.
 class RowWatchRegistry {
  public:
-  explicit RowWatchRegistry(const Writer& writer) : writer_(writer) {}
+  RowWatchRegistry(const Writer& writer, RedoHistory& history)
+      : writer_(writer), history_(history) {}
 
   // Call for each attempt that the writer applies.
   void apply_attempt(const AttemptRecords& attempt);
@@ -47,6 +53,7 @@ class RowWatchRegistry {
   friend class RowWatch;
 
   const Writer& writer_;
+  RedoHistory& history_;
   // By the page of their location.
   absl::flat_hash_map<PageId, std::vector<RowWatch*>> watches_;
 };

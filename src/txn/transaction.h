@@ -132,8 +132,10 @@ class Transaction {
   virtual Result<void> write_derived(TreeId tree, std::string_view key,
                                      std::optional<std::string_view> value) = 0;
 
-  // Call for FOR SHARE of a row of tree. See locate_shared_lock_marker.
-  virtual Result<void> record_shared_lock(TreeId tree) = 0;
+  // Call for FOR SHARE, after a kValidated read of the row. See shared_row_locks.h and
+  // locate_shared_lock_marker.
+  virtual Result<void> record_shared_lock(TreeId tree, std::uint32_t relation_id,
+                                          std::string_view key) = 0;
   // Validates the leaf of key, and watches its row from that version on. Returns null if there is
   // no row or the transaction is interactive. The result is valid only if the transaction commits.
   virtual Result<std::shared_ptr<const RowWatch>> watch_row(TreeId /*tree*/,
@@ -143,9 +145,12 @@ class Transaction {
   // Declares that the client holds a named lock on the row at key, from the start of watch on. Its
   // later writes and locks of the row then conflict only with those of that row. If a concurrent
   // transaction writes another row of its leaf, the row gets a leaf of its own before it is
-  // written.
-  virtual void isolate_key(TreeId /*tree*/, std::string_view /*key*/,
-                           const std::shared_ptr<const RowWatch>& /*watch*/) {}
+  // written. Returns false instead if a commit after the snapshot has written the row, and the
+  // isolation level then forbids the lock.
+  virtual Result<bool> isolate_key(TreeId /*tree*/, std::string_view /*key*/,
+                                   const std::shared_ptr<const RowWatch>& /*watch*/) {
+    return true;
+  }
   // Declares that the result depends on the order of the commits, and not only on the values read.
   // A conflict on a table leaf is then not resolved by comparing rows.
   virtual void enforce_leaf_conflicts() {}

@@ -23,9 +23,11 @@ struct TransactionServices {
         scheduler(page_writer),
         merges(page_writer),
         conflicts(page_writer, maintenance),
-        row_watches(page_writer),
+        redo_history(page_writer),
+        row_watches(page_writer, redo_history),
         marker_notices(page_writer) {
     writer.set_entry_observer([this](EntryId id, std::string_view attempts) {
+      redo_history.add_entry(attempts);
       for_each_attempt(attempts, [&](const AttemptRecords& attempt) {
         row_watches.apply_attempt(attempt);
         marker_notices.apply_attempt(id, attempt);
@@ -43,6 +45,7 @@ struct TransactionServices {
   MaintenanceQueue maintenance;
   MergeScheduler merges;
   ConflictTracker conflicts;
+  RedoHistory redo_history;
   RowWatchRegistry row_watches;
   MarkerNotices marker_notices;
 };

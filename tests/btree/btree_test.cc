@@ -120,7 +120,7 @@ TEST(EntryTrackingTest, FollowsExactlyTheEntriesThatATransactionDidNotUse) {
     const std::map<std::string, EntryLocation> locations = locate_entries();
     for (const auto& [key, location] : old_locations) {
       if (!source.redo.contains(location.page)) continue;
-      ASSERT_EQ(follow_entry(location, key, changes),
+      ASSERT_EQ(follow_entry(location, EntryUse::kNone, key, changes).location,
                 used_keys.contains(key) ? std::nullopt : std::optional(locations.at(key)))
           << "step " << step << ", key " << key;
     }

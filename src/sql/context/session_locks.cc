@@ -1,8 +1,5 @@
 #include "sql/context/session_locks.h"
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
 #include "sql/context/session_context.h"
 #include "txn/conflict_error.h"
 
@@ -104,8 +101,7 @@ void SessionLocks::finish_session_release() {
 Result<RowLockOutcome> SessionLocks::try_lock_row(const TableSchema& table,
                                                   std::string_view row_key, LockMode mode) {
   using enum RowLockOutcome;
-  const LockKey key({.relation_id = table.id, .key = XXH3_64bits(row_key.data(), row_key.size())},
-                    mode);
+  const LockKey key(make_row_lock_name(table.id, row_key), mode);
   ExecutionState& execution = context_.transaction_state.execution;
   Transaction& transaction = *context_.transaction;
   // A replay must find the rows that the client has received. It may pass over the others only if
@@ -139,9 +135,11 @@ Result<RowLockOutcome> SessionLocks::try_lock_row(const TableSchema& table,
     execution.has_lock_refusal = true;
     return is_unchanged ? kLockedByOther : kRowChanged;
   }
+  const std::size_t lock_count = transaction_locks_.size();
   add_transaction_lock(key, *lock);
-  if (watch) transaction.isolate_key(tree, row_key, watch);
-  return kAcquired;
+  if (!watch || TRY(transaction.isolate_key(tree, row_key, watch))) return kAcquired;
+  roll_back_to(lock_count);
+  return kRowChanged;
 }
 
 Result<SessionLocks::HeldLock*> SessionLocks::acquire_lock(const LockKey& key,

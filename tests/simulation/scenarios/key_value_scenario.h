@@ -53,7 +53,7 @@ class KeyValueScenario : public Scenario {
           watch = TRY(acquisition.watch_row(tree, key));
           return {};
         }));
-    transaction.isolate_key(tree, key, watch);
+    TRY(transaction.isolate_key(tree, key, watch));
     return {};
   }
 

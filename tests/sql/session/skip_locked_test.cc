@@ -37,6 +37,15 @@ class RowLockHolderTest : public SkipLockedTest,
         fmt::format("BEGIN; SELECT FROM jobs WHERE id = 2 {}", GetParam()));
   }
 
+  // Returns updates whose redo is replaced by a page image.
+  static std::string make_page_rewrite() {
+    std::string updates;
+    for (int count = 0; count < 40; ++count) {
+      updates += fmt::format("UPDATE jobs SET note = repeat('x', {}) WHERE id = 3;", 1000 + count);
+    }
+    return updates;
+  }
+
   // Each list of transactions leaves the job with job_id unchanged.
   static std::vector<std::vector<std::string>> list_rivals(int job_id) {
     const std::string filter = fmt::format(" WHERE id = {}", job_id);
@@ -77,6 +86,46 @@ TEST_P(RowLockHolderTest, LosesOnlyToALockOrWriteOfItsOwnRow) {
   }
 }
 
+TEST_P(RowLockHolderTest, RepeatableReadRefusesARowThatWasWrittenSinceTheSnapshot) {
+  const std::string_view refusal = GetParam().ends_with("NOWAIT") ? "ERROR 40001" : "SELECT 0";
+  for (const auto& [level, job_id] : {std::pair<std::string_view, int>("REPEATABLE READ", 2),
+                                      {"REPEATABLE READ", 3},
+                                      {"READ COMMITTED", 2}}) {
+    for (const std::vector<std::string>& messages : list_rivals(job_id)) {
+      strong_reader_.run_statements(
+          fmt::format("BEGIN ISOLATION LEVEL {}; INSERT INTO depots VALUES (2)", level));
+      for (const std::string& message : messages) {
+        peer_.run_statements(message);
+      }
+      const bool is_refused = level == "REPEATABLE READ" && job_id == 2 &&
+                              messages.front().find(" FOR ") == std::string::npos;
+      EXPECT_EQ(
+          strong_reader_.execute_query(fmt::format("SELECT FROM jobs WHERE id = 2 {}", GetParam()))
+              .back(),
+          is_refused ? refusal : "SELECT 1")
+          << level << messages.front();
+      EXPECT_THAT(peer_.select_rows("SELECT count(*) FROM pg_locks"),
+                  has_responses(is_refused ? "0" : "1"));
+      strong_reader_.run_statements("ROLLBACK");
+    }
+  }
+}
+
+TEST_P(RowLockHolderTest, ValidatesAllReadsIfTheRedoSinceTheSnapshotIsUnknown) {
+  for (const bool changes_read : {true, false}) {
+    strong_reader_.run_statements("BEGIN; TABLE depots");
+    peer_.run_statements(
+        fmt::format("UPDATE jobs SET note = note; UPDATE depots SET id = 2 WHERE {}; {}",
+                    changes_read, make_page_rewrite()));
+    EXPECT_EQ(
+        strong_reader_.execute_query(fmt::format("SELECT FROM jobs WHERE id = 2 {}", GetParam()))
+            .back(),
+        "SELECT 1");
+    EXPECT_THAT(strong_reader_.execute_query("COMMIT"),
+                has_responses(changes_read ? "ERROR 40001" : "COMMIT"));
+  }
+}
+
 TEST_P(RowLockHolderTest, FollowsItsRowThroughSplits) {
   for (const bool is_locked : {false, true}) {
     strong_reader_.run_statements("TRUNCATE jobs; INSERT INTO jobs VALUES (2)");
@@ -110,15 +159,11 @@ TEST_P(RowLockHolderTest, FollowsItsRowThroughABulkInsertInRandomOrder) {
 }
 
 TEST_P(RowLockHolderTest, PageImageDoesNotHideALock) {
-  std::string updates;
-  for (int count = 0; count < 40; ++count) {
-    updates += fmt::format("UPDATE jobs SET note = repeat('x', {}) WHERE id = 3;", 1000 + count);
-  }
   lock_job();
   peer_.run_statements(
       "INSERT INTO jobs (id, note) SELECT n, repeat('x', 1500) FROM generate_series(4, 9) n;"
       "DELETE FROM jobs WHERE id > 3; SELECT FROM jobs WHERE id = 2 FOR UPDATE;" +
-      updates);
+      make_page_rewrite());
   EXPECT_THAT(strong_reader_.execute_query("COMMIT"), has_responses("ERROR 40001"));
 }
 
@@ -132,6 +177,57 @@ TEST_F(SkipLockedTest, RivalThatCommitsAfterTheHolderLoses) {
     peer_.run_statements(fmt::format("BEGIN; {}", sql));
     session_.run_statements("COMMIT");
     EXPECT_THAT(peer_.execute_query("COMMIT"), has_responses("ERROR 40001")) << sql;
+  }
+}
+
+TEST_F(SkipLockedTest, SharedLockThatCommitsFirstFailsOnlyTheExclusiveHolderOfItsRow) {
+  for (const std::string_view start :
+       {"", "BEGIN;", "BEGIN; SAVEPOINT s; CREATE TABLE unbuffered (); ROLLBACK TO s;"}) {
+    for (const auto& [lock, expected] : {std::pair("1 FOR UPDATE", "ERROR 40001"),
+                                         {"1 FOR SHARE", "COMMIT"},
+                                         {"2 FOR UPDATE", "COMMIT"}}) {
+      for (TestSession* rival : {&session_, &peer_}) {
+        strong_reader_.run_statements(
+            fmt::format("BEGIN; SELECT FROM jobs WHERE id = {} NOWAIT", lock));
+        rival->run_statements(fmt::format("{} SELECT FROM jobs WHERE id = 1 FOR SHARE", start));
+        rival->run_statements("COMMIT");
+        EXPECT_THAT(strong_reader_.execute_query("COMMIT"), has_responses(expected))
+            << start << lock;
+      }
+    }
+  }
+}
+
+TEST_F(SkipLockedTest, SharedHolderThatCommitsFirstFailsOnlyTheExclusiveLockersOfItsRow) {
+  for (const auto& [sql, expected] :
+       {std::pair("SELECT FROM jobs WHERE id = 1 FOR UPDATE", "ERROR 40001"),
+        {"UPDATE jobs SET note = 'new' WHERE id = 1", "ERROR 40001"},
+        {"SELECT FROM jobs WHERE id = 1 FOR SHARE NOWAIT; DELETE FROM jobs WHERE id = 1",
+         "ERROR 40001"},
+        {"SELECT FROM jobs WHERE id = 1 FOR SHARE", "COMMIT"},
+        {"SELECT FROM jobs WHERE id = 1 FOR SHARE NOWAIT", "COMMIT"},
+        {"UPDATE jobs SET note = 'new' WHERE id = 2", "COMMIT"},
+        {"INSERT INTO jobs VALUES (0)", "COMMIT"}}) {
+    session_.run_statements(fmt::format("BEGIN; {}", sql));
+    peer_.run_statements("BEGIN; SELECT FROM jobs WHERE id = 1 FOR SHARE NOWAIT");
+    peer_.run_statements("COMMIT");
+    EXPECT_THAT(session_.execute_query("COMMIT"), has_responses(expected)) << sql;
+  }
+}
+
+TEST_F(SkipLockedTest, RolledBackSharedLockDoesNotFailTheHolder) {
+  session_.run_statements("BEGIN; " + delete_job_);
+  peer_.run_statements("BEGIN; SAVEPOINT s; TABLE jobs FOR SHARE; ROLLBACK TO s; COMMIT");
+  EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("COMMIT"));
+}
+
+TEST_F(SkipLockedTest, WorkersThatLookUpEachOthersJobsAllCommit) {
+  for (TestSession* worker : {&session_, &strong_reader_}) {
+    worker->run_statements("BEGIN; " + delete_job_ +
+                           " RETURNING (SELECT note FROM jobs WHERE id = 1)");
+  }
+  for (TestSession* worker : {&session_, &strong_reader_}) {
+    EXPECT_THAT(worker->execute_query("COMMIT"), has_responses("COMMIT"));
   }
 }
 

@@ -108,16 +108,17 @@ class BlockingTransaction final : public Transaction {
     return run_write(tree, key, [&] { return target_.erase(tree, key); });
   }
 
-  Result<void> record_shared_lock(TreeId tree) override {
-    return caller_.run_call([&] { return target_.record_shared_lock(tree); });
+  Result<void> record_shared_lock(TreeId tree, std::uint32_t relation_id,
+                                  std::string_view key) override {
+    return caller_.run_call([&] { return target_.record_shared_lock(tree, relation_id, key); });
   }
   void enforce_leaf_conflicts() override { target_.enforce_leaf_conflicts(); }
   Result<std::shared_ptr<const RowWatch>> watch_row(TreeId tree, std::string_view key) override {
     return run_operation([&] { return target_.watch_row(tree, key); });
   }
-  void isolate_key(TreeId tree, std::string_view key,
-                   const std::shared_ptr<const RowWatch>& watch) override {
-    target_.isolate_key(tree, key, watch);
+  Result<bool> isolate_key(TreeId tree, std::string_view key,
+                           const std::shared_ptr<const RowWatch>& watch) override {
+    return caller_.run_call([&] { return target_.isolate_key(tree, key, watch); });
   }
   Result<bool> may_have_written(TreeId tree, std::string_view key) override {
     return caller_.run_call([&] { return target_.may_have_written(tree, key); });
