@@ -1,4 +1,4 @@
-# Restarting the sequence of a large, busy table does not return (open)
+# Restarting the sequence of a large, busy table did not return
 
 ## Found by
 
@@ -6,18 +6,18 @@ An independent model tester, report `snapshot-fixes`.
 
 ## Symptom
 
-A one-shot `RESTART` with `setval(s, max(id))` ran until its timeout on 160,000 rows of 1.7 kB, while inserts
-went on. It is a regression.
+A one-shot `RESTART` with `setval(s, max(id))` ran until its timeout on 160,000 rows of 1.7 kB, while inserts went
+on. It was a regression of [a fix](new-restart-misses-concurrent-inserts.md).
 
 ## Cause
 
-Not established. [A fix](new-restart-misses-concurrent-inserts.md) makes such a migration exclude concurrent
-writes, but the inserts do not wait, so no freeze seems to be in force.
+A table was locked instead of frozen up to an estimate of 32,768 leaves, which is also the most that a re-execution
+reserves. This table of about 40,000 leaves was estimated below that, so every re-execution lost to an insert.
 
 ## Fix
 
-The script showed it in 4 of 4 runs at `b72ad55`, and not in one run at `bffcfe1`, after later changes to
-freezes. No fix was attempted. The earlier fix stays, because the migration repeated ids without it.
+Commit `4063ab2` had lowered the threshold to 8,192, for [table swaps](data-05-migration-discards-writes.md). With
+only that threshold raised again, the script showed the hang in 2 of 2 runs.
 
 ## Cost
 
@@ -25,4 +25,4 @@ None.
 
 ## Test
 
-`tests/known_issues/restart_on_large_busy_table_hangs.py` is expected to fail.
+`tests/regressions/restart_on_large_busy_table_hangs.py`.

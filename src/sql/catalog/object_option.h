@@ -42,4 +42,10 @@ inline constexpr std::string_view kCacheOptionName = "cache";
 // The value is the time for which the write first waits, in decimal milliseconds, or empty.
 inline constexpr std::string_view kFrozenOptionName = "frozen";
 
+// Of the table option for a foreign key whose columns were declared in another order than that of
+// its parent index. The value has one byte for each declared column: its position in that index.
+[[nodiscard]] inline std::string get_column_order_option_name(ObjectId foreign_key_id) {
+  return "column_order." + std::to_string(foreign_key_id);
+}
+
 }  // namespace quorate

@@ -46,7 +46,8 @@ class TableAlteration {
     }
     TRY(fill_last_column());
     TRY(editor_.put_object(table_));
-    const std::vector<ast::ConstraintDefinition>& constraints = action.elements.constraints;
+    const std::vector<ast::ConstraintDefinition> constraints =
+        merge_equal_keys(action.elements.constraints);
     const ColumnSchema& column = table_.columns.back();
     const auto needs_scan = [&](const ast::ConstraintDefinition& constraint) {
       return !std::holds_alternative<ast::ForeignKeyDefinition>(constraint) ||

@@ -103,8 +103,16 @@ Result<bool> CatalogEditor::check_name_in(ObjectId namespace_id, std::string_vie
   return false;
 }
 
+std::string CatalogEditor::generate_constraint_name(const TableSchema& table,
+                                                    std::string_view detail,
+                                                    std::string_view label) const {
+  return generate_name(table, detail, label, get_catalog().list_objects<TableSchema>());
+}
+
 std::string CatalogEditor::generate_name(const TableSchema& table, std::string_view detail,
-                                         std::string_view label) const {
+                                         std::string_view label,
+                                         std::span<const TableSchema* const> other_tables) const {
+  const ObjectId namespace_id = get_catalog().get_namespace_id_of(table.id);
   for (int number = 0;; ++number) {
     const std::string suffix =
         fmt::format("_{}{}", label, number == 0 ? "" : fmt::format("{}", number));
@@ -116,8 +124,11 @@ std::string CatalogEditor::generate_name(const TableSchema& table, std::string_v
     }
     std::string name = fmt::format("{}{}{}{}", truncate_to_bytes(table.name, table_bytes),
                                    separator, truncate_to_bytes(detail, detail_bytes), suffix);
-    if (!is_name_used(get_catalog().get_namespace_id_of(table.id), name) &&
-        !find_constraint(table, name))
+    if (!is_name_used(namespace_id, name) && !find_constraint(table, name) &&
+        std::ranges::none_of(other_tables, [&](const TableSchema* other) {
+          return find_constraint(*other, name) &&
+                 get_catalog().get_namespace_id_of(other->id) == namespace_id;
+        }))
       return name;
   }
 }

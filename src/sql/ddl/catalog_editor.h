@@ -53,9 +53,15 @@ class CatalogEditor {
   Result<bool> check_unused_name(ObjectId sibling_id, std::string_view name,
                                  bool if_not_exists = false);
 
-  // Returns table_detail_label, shortened and numbered as needed to be an unused name.
-  [[nodiscard]] std::string generate_name(const TableSchema& table, std::string_view detail,
-                                          std::string_view label) const;
+  // Returns table_detail_label, shortened and numbered as needed to name no relation, and no
+  // constraint of table or of those other_tables that are in its schema.
+  [[nodiscard]] std::string generate_name(
+      const TableSchema& table, std::string_view detail, std::string_view label,
+      std::span<const TableSchema* const> other_tables = {}) const;
+  // Passes every table as other_tables.
+  [[nodiscard]] std::string generate_constraint_name(const TableSchema& table,
+                                                     std::string_view detail,
+                                                     std::string_view label) const;
 
   ObjectId allocate_id() { return header_.next_object_id++; }
 

@@ -168,7 +168,7 @@ Result<void> add_definition(CatalogEditor& editor, TableSchema table,
   if (check.name.empty()) {
     const std::vector<std::uint16_t> columns =
         TRY(bind_check(editor.get_context(), table, check.sql)).get_column_indexes();
-    check.name = editor.generate_name(
+    check.name = editor.generate_constraint_name(
         table, columns.size() == 1 ? table.columns[columns.front()].name : "", "check");
   }
   table.checks.push_back(std::move(check));
@@ -241,6 +241,18 @@ Result<ForeignKey> define_foreign_key(const TableSchema& table, const TableSchem
   return foreign_key;
 }
 
+// Returns the value of the option get_column_order_option_name, if the key needs it.
+std::optional<std::string> encode_column_order(IndexReference parent,
+                                               std::span<const std::string> column_names) {
+  const std::vector<std::uint16_t> index_columns = parent.index->get_column_indexes();
+  std::string order;
+  for (const std::string& name : column_names) {
+    const auto column = std::ranges::find(index_columns, parent.table->find_column(name));
+    order.push_back(static_cast<char>(column - index_columns.begin()));
+  }
+  return std::ranges::is_sorted(order) ? std::nullopt : std::optional(order);
+}
+
 Result<void> add_definition(CatalogEditor& editor, TableSchema table,
                             const ast::ForeignKeyDefinition& definition,
                             ExistingRows existing_rows) {
@@ -249,14 +261,18 @@ Result<void> add_definition(CatalogEditor& editor, TableSchema table,
   ForeignKey foreign_key = TRY(define_foreign_key(table, parent, definition));
   const ObjectId id = foreign_key.id = editor.allocate_id();
   if (foreign_key.name.empty()) {
-    foreign_key.name =
-        editor.generate_name(table, fmt::format("{}", fmt::join(definition.columns, "_")), "fkey");
+    foreign_key.name = editor.generate_constraint_name(
+        table, fmt::format("{}", fmt::join(definition.columns, "_")), "fkey");
   }
   // Dropping the key after a failed validation could not undo what its actions have done to rows.
   if (existing_rows == ExistingRows::kOnline &&
       (changes_rows(foreign_key.on_delete) || changes_rows(foreign_key.on_update))) {
     existing_rows = ExistingRows::kUnlocked;
   }
+  TRY(editor.set_option(
+      {table.id}, get_column_order_option_name(id),
+      encode_column_order({&parent, parent.find_index(foreign_key.parent_index_id)},
+                          definition.parent_columns)));
   table.foreign_keys.push_back(std::move(foreign_key));
   propagate_foreign_key(editor, {table.id, id}, parent);
   return put_new_constraint(editor, std::move(table), id, definition.skips_validation,
@@ -313,10 +329,11 @@ Result<IndexSchema> define_index(CatalogEditor& editor, TableSchema& table,
     TRY(editor.check_unused_name(table.id, index.name));
     if (index.is_constraint()) TRY(check_constraint_name(table, index.name));
   } else if (is_primary_key) {
-    index.name = editor.generate_name(table, "", "pkey");
+    index.name = editor.generate_constraint_name(table, "", "pkey");
+  } else if (index.is_constraint()) {
+    index.name = editor.generate_constraint_name(table, join_column_names(table, index), "key");
   } else {
-    index.name = editor.generate_name(table, join_column_names(table, index),
-                                      index.is_constraint() ? "key" : "idx");
+    index.name = editor.generate_name(table, join_column_names(table, index), "idx");
   }
   return index;
 }
@@ -329,6 +346,31 @@ Result<void> add_constraint(CatalogEditor& editor, ObjectId table_id,
         return add_definition(editor, editor.get_table(table_id), alternative, existing_rows);
       },
       definition);
+}
+
+std::vector<ast::ConstraintDefinition> merge_equal_keys(
+    std::span<const ast::ConstraintDefinition> definitions) {
+  std::vector<ast::ConstraintDefinition> merged;
+  for (const ast::ConstraintDefinition& definition : definitions) {
+    const auto* key = std::get_if<ast::IndexDefinition>(&definition);
+    const auto match = std::ranges::find_if(merged, [&](const ast::ConstraintDefinition& other) {
+      const auto* other_key = std::get_if<ast::IndexDefinition>(&other);
+      // A second primary key is an error.
+      return key != nullptr && other_key != nullptr &&
+             (key->kind != IndexKind::kPrimaryKey || other_key->kind != IndexKind::kPrimaryKey) &&
+             std::ranges::equal(key->columns, other_key->columns, {}, &ast::KeyColumn::name,
+                                &ast::KeyColumn::name);
+    });
+    if (match == merged.end()) {
+      merged.push_back(definition);
+      continue;
+    }
+    auto& kept_key = std::get<ast::IndexDefinition>(*match);
+    auto discarded_key = std::get<ast::IndexDefinition>(definition);
+    if (discarded_key.kind == IndexKind::kPrimaryKey) std::swap(kept_key, discarded_key);
+    if (kept_key.name.empty()) kept_key.name = discarded_key.name;
+  }
+  return merged;
 }
 
 Result<void> add_constraints(CatalogEditor& editor, ObjectId table_id,
@@ -439,6 +481,11 @@ Result<void> renumber_foreign_keys(CatalogEditor& editor, ObjectId table_id,
     TableSchema child = editor.get_table(child_id);
     ForeignKey& key = *std::ranges::find(child.foreign_keys, key_id, &ForeignKey::id);
     key.id = editor.allocate_id();
+    if (const ObjectOption* order =
+            catalog.find_option({child_id}, get_column_order_option_name(key_id))) {
+      TRY(editor.set_option({child_id}, get_column_order_option_name(key.id), order->value));
+      TRY(editor.erase_object(order->id));
+    }
     if (!key.is_validated)
       TRY(editor.set_option({child_id}, get_successor_option_name(key_id), std::to_string(key.id)));
     if (!key.is_propagated)

@@ -38,6 +38,11 @@ Result<void> add_constraint(CatalogEditor& editor, ObjectId table_id,
                             const ast::ConstraintDefinition& definition,
                             ExistingRows existing_rows);
 
+// As PostgreSQL does in CREATE TABLE and ADD COLUMN, keeps one of the UNIQUE and PRIMARY KEY
+// constraints with equal columns.
+[[nodiscard]] std::vector<ast::ConstraintDefinition> merge_equal_keys(
+    std::span<const ast::ConstraintDefinition> definitions);
+
 // Adds foreign keys last, because they can refer to the indexes.
 Result<void> add_constraints(CatalogEditor& editor, ObjectId table_id,
                              std::span<const ast::ConstraintDefinition> definitions,

@@ -67,6 +67,7 @@ class ObjectDropper {
     const auto has_id = [&](const auto& element) { return element.id == constraint.id; };
     std::erase_if(table.checks, has_id);
     std::erase_if(table.foreign_keys, has_id);
+    TRY(editor_.set_option({table.id}, get_column_order_option_name(constraint.id), {}));
     return editor_.put_object(std::move(table));
   }
 

@@ -47,16 +47,6 @@ Result<void> add_bare_column(TableSchema& table, ColumnSchema column) {
   return {};
 }
 
-// Returns whether constraint is a UNIQUE that has no name and repeats the primary key.
-bool repeats_primary_key(const TableSchema& table, const ast::ConstraintDefinition& constraint) {
-  const auto* index = std::get_if<ast::IndexDefinition>(&constraint);
-  return index != nullptr && index->kind == IndexKind::kUniqueConstraint && index->name.empty() &&
-         std::ranges::equal(index->columns, table.get_clustered_index().columns,
-                            [&](const ast::KeyColumn& left, const IndexColumn& right) {
-                              return left.name == table.columns[right.column_index].name;
-                            });
-}
-
 // A default or generation expression can name its table and the table's sequences, so it is bound
 // once those exist.
 Result<void> add_defaults(CatalogEditor& editor, TableSchema table,
@@ -105,7 +95,8 @@ Result<void> create_table(CatalogEditor& editor, const ast::CreateTable& stateme
     TRY(append_column(editor, table, column));
   }
   std::vector<ast::ConstraintDefinition> constraints;
-  for (const ast::ConstraintDefinition& constraint : statement.elements.constraints) {
+  for (const ast::ConstraintDefinition& constraint :
+       merge_equal_keys(statement.elements.constraints)) {
     const auto* index = std::get_if<ast::IndexDefinition>(&constraint);
     if (index == nullptr || index->kind != IndexKind::kPrimaryKey) {
       constraints.push_back(constraint);
@@ -115,8 +106,6 @@ Result<void> create_table(CatalogEditor& editor, const ast::CreateTable& stateme
       table.indexes.front() = TRY(define_index(editor, table, *index));
     }
   }
-  std::erase_if(constraints,
-                [&](const auto& constraint) { return repeats_primary_key(table, constraint); });
   TRY(replace_trees(editor.get_transaction(), table));
   TRY(editor.put_object(table));
   TRY(add_defaults(editor, table, statement.elements.columns));

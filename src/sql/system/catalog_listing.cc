@@ -62,8 +62,14 @@ ConstraintEntry describe_foreign_key(const Catalog& catalog, const TableSchema& 
                         .table = &table,
                         .index = {parent, parent->find_index(foreign_key.parent_index_id)},
                         .foreign_key = &foreign_key};
-  for (const std::uint16_t column_index : foreign_key.column_indexes) {
-    entry.columns.push_back(&table.columns[column_index]);
+  const ObjectOption* order =
+      catalog.find_option({table.id}, get_column_order_option_name(foreign_key.id));
+  const ColumnList index_columns = get_index_columns(entry.index);
+  for (std::size_t index = 0; index < index_columns.size(); ++index) {
+    const std::size_t position =
+        order == nullptr ? index : static_cast<std::uint8_t>(order->value[index]);
+    entry.columns.push_back(&table.columns[foreign_key.column_indexes[position]]);
+    entry.referenced_columns.push_back(index_columns[position]);
   }
   return entry;
 }

@@ -77,6 +77,8 @@ struct ConstraintEntry {
   IndexReference index;
   const CheckConstraint* check = nullptr;
   const ForeignKey* foreign_key = nullptr;
+  // For a foreign key, the column that each of columns refers to.
+  ColumnList referenced_columns;
 
   [[nodiscard]] bool is_validated() const {
     if (check != nullptr) return check->is_validated;

@@ -97,7 +97,7 @@ std::string format_constraint_definition(const ConstraintEntry& constraint,
     case ConstraintKind::kForeignKey:
       return fmt::format("FOREIGN KEY {} REFERENCES {}{}{}{}{}{}",
                          format_column_list(constraint.columns), parent_name,
-                         format_column_list(get_index_columns(constraint.index)),
+                         format_column_list(constraint.referenced_columns),
                          format_action("UPDATE", constraint.foreign_key->on_update),
                          format_action("DELETE", constraint.foreign_key->on_delete),
                          constraint.is_deferrable() ? " DEFERRABLE" : "",

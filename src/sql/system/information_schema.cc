@@ -210,12 +210,20 @@ void add_constraint_views(SystemObjects& objects) {
 
 struct ConstraintColumnEntry {
   std::string_view constraint_name;
-  bool is_foreign_key;
   ObjectId constrained_table_id;
   const TableSchema* table;
   std::string_view column_name;
   int position;
+  std::optional<int> parent_position;
 };
+
+// Returns the one-based position in the parent index for column column_index of a foreign key.
+std::optional<int> find_parent_position(const ConstraintEntry& constraint, int column_index) {
+  if (constraint.foreign_key == nullptr) return std::nullopt;
+  const ColumnList columns = get_index_columns(constraint.index);
+  return std::ranges::find(columns, constraint.referenced_columns[column_index]) - columns.begin() +
+         1;
+}
 
 void append_constraint_columns(const ConstraintEntry& constraint, const TableSchema& table,
                                const ColumnList& columns,
@@ -223,11 +231,12 @@ void append_constraint_columns(const ConstraintEntry& constraint, const TableSch
   int position = 0;
   for (const ColumnSchema* column : columns) {
     entries.push_back({.constraint_name = constraint.name,
-                       .is_foreign_key = constraint.foreign_key != nullptr,
                        .constrained_table_id = constraint.table->id,
                        .table = &table,
                        .column_name = column->name,
-                       .position = ++position});
+                       .position = position + 1,
+                       .parent_position = find_parent_position(constraint, position)});
+    ++position;
   }
 }
 
@@ -264,9 +273,7 @@ void add_key_column_views(SystemObjects& objects) {
                   {"table_name", kName, [](const Item& item) { return item.table->name; }},
                   {"column_name", kName, &Item::column_name},
                   {"ordinal_position", kInt4, &Item::position},
-                  {"position_in_unique_constraint", kInt4, [](const Item& item) {
-                     return make_optional_if(item.is_foreign_key, item.position);
-                   }}});
+                  {"position_in_unique_constraint", kInt4, &Item::parent_position}});
   add_view<Item>(objects, 13008, "constraint_column_usage", "table_catalog", list_used_columns,
                  {{"table_schema", kName, kNamespaceOfTable},
                   {"table_name", kName, [](const Item& item) { return item.table->name; }},

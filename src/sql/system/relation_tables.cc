@@ -256,7 +256,7 @@ char get_action_code(const ConstraintEntry& entry, ReferentialAction ForeignKey:
 
 std::optional<std::vector<std::int16_t>> get_referenced_numbers(const ConstraintEntry& entry) {
   if (entry.foreign_key == nullptr) return kNull;
-  return get_attribute_numbers(get_index_columns(entry.index));
+  return get_attribute_numbers(entry.referenced_columns);
 }
 
 void add_pg_constraint(SystemObjects& objects) {

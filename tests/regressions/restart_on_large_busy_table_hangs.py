@@ -1,8 +1,6 @@
 """TXN3: a one-shot RESTART and setval(max(id)) hangs on a busy table of over 32,768 leaves.
 
 --control uses short rows, so the table is locked instead of frozen.
-
-Depends on timing.
 """
 import argparse
 import contextlib
