@@ -1,4 +1,4 @@
-# While a node is down, storage keeps every overwritten large value (partly fixed)
+# While a node is down, storage keeps every overwritten large value
 
 ## Found by
 
@@ -15,12 +15,19 @@ first, full revision, even once the page is freed.
 
 ## Fix
 
-The snapshot for a silent storage node ends after `log_retention_mb` of redo, at which a salvage was already
-limited. That of a silent writer must last 30 minutes, so that case is open. It needs a revision that records
-only the origin of a page's first version. An empty redo in its place is unsafe: merged with a peer's copy, it
-could replace the real one.
+The first fix only ended the snapshot for a silent storage node after `log_retention_mb` of redo.
+
+A snapshot needs only the origin of that successor. Once the next version that a snapshot can read is empty or
+freed, compaction replaces the successor by a *stub* without contents. A read that would need a stub fails with
+`72000`, and a merge prefers a peer's full revision. An empty redo could not serve as the stub, because it
+would apply, and so yield a wrong page.
+
+## Cost
+
+About 10 bytes for each freed page while the snapshot lasts. Earlier builds cannot read a stub, so the protocol
+version rises.
 
 ## Test
 
+`FreedPageHistoryTest`, `tests/regressions/{stopped_writer,silent_node}_retains_freed_pages.py` and
 `NineNodeSalvageTest.VersionsForASilentNodeAreCollectedBeyondTheLogRetention`.
-`tests/known_issues/stopped_writer_retains_freed_pages.py` is an expected failure.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <tuple>
 #include <vector>
 
 #include "base/codec.h"
@@ -15,7 +16,15 @@ constexpr PageVersion kVersionsPerImage = 256;
 
 using Revisions = std::span<const PageRevision>;
 
-// Returns one revision per version, in ascending order, preferring images.
+// Replaces the redo of a revision of which only the origin is needed (S7). A later image always
+// accompanies such a stub. This is no valid operation, so it cannot be applied by mistake.
+constexpr std::string_view kStubRedo = "\x7f";
+
+bool is_stub(const PageRevision& revision) {
+  return revision.redo == kStubRedo;
+}
+
+// Returns one revision per version, in ascending order. It prefers images, and takes stubs last.
 Result<std::vector<PageRevision>> decode_revisions(std::span<const std::string_view> histories) {
   std::vector<PageRevision> revisions;
   for (const std::string_view history : histories) {
@@ -25,7 +34,7 @@ Result<std::vector<PageRevision>> decode_revisions(std::span<const std::string_v
   }
   // A long history is mostly the output of an earlier compaction, which is sorted.
   const auto get_order = [](const PageRevision& revision) {
-    return std::pair(revision.version, !revision.is_image);
+    return std::tuple(revision.version, !revision.is_image, is_stub(revision));
   };
   const auto unsorted = std::ranges::is_sorted_until(revisions, {}, get_order);
   if (unsorted != revisions.end()) {
@@ -51,7 +60,7 @@ Chain find_chain(Revisions revisions, const Snapshot& snapshot) {
   Chain chain;
   for (std::size_t index = 0; index < revisions.size(); ++index) {
     const PageRevision& revision = revisions[index];
-    if (!snapshot.includes(revision.origin)) continue;
+    if (!snapshot.includes(revision.origin) || is_stub(revision)) continue;
     if (revision.is_image) {
       chain = {.begin = index, .end = index + 1, .version = revision.version};
     } else if (revision.version == chain.version + 1) {
@@ -106,15 +115,15 @@ struct IndexRange {
   std::size_t end = 0;
 };
 
-// Returns the series of revisions of which only the last can be read, in ascending order. A
-// snapshot also needs the successor of its version (S7).
+// Returns the series of revisions of which only the last can be read, in ascending order. The first
+// of each is the successor of a retained snapshot's version, whose origin that snapshot needs (S7).
 std::vector<IndexRange> find_unread_series(Revisions revisions, const RetainedSnapshots& retained) {
-  std::size_t next_index = count_included(revisions, retained.horizon) + 1;
+  std::size_t next_index = count_included(revisions, retained.horizon);
   const std::size_t recent_count = count_included(revisions, retained.recent);
   if (recent_count <= next_index + 1) return {};
   std::vector<IndexRange> kept_ranges = {{recent_count, revisions.size()}};
   for (const auto& [first, last] : retained.pinned) {
-    kept_ranges.push_back({count_included(revisions, first), count_included(revisions, last) + 1});
+    kept_ranges.push_back({count_included(revisions, first), count_included(revisions, last)});
   }
   std::ranges::sort(kept_ranges, {}, &IndexRange::begin);
   std::vector<IndexRange> series;
@@ -135,7 +144,7 @@ class IncrementalPageBuilder {
     std::size_t begin = revision_count - 1;
     for (; !revisions_[begin].is_image; --begin) {
       const PageVersion previous = begin == 0 ? 0 : revisions_[begin - 1].version;
-      if (revisions_[begin].version != previous + 1) return nullptr;
+      if (revisions_[begin].version != previous + 1 || is_stub(revisions_[begin])) return nullptr;
       if (begin == applied_count_) break;
     }
     for (applied_count_ = begin; applied_count_ < revision_count; ++applied_count_) {
@@ -166,12 +175,20 @@ Result<std::string> try_compact(std::span<const std::string_view> histories,
     if (begin < next_index) continue;
     if (!builder) builder.emplace(revisions);
     const Page* const page = TRY(builder->build_prefix(end));
+    if (page == nullptr) continue;
     std::size_t series_bytes = 0;
-    for (const PageRevision& revision : revisions.first(end).subspan(begin)) {
+    for (const PageRevision& revision : revisions.first(end).subspan(begin + 1)) {
       series_bytes += sizeof(revision) + revision.redo.size();
     }
-    if (page == nullptr || series_bytes <= kPageBytes - page->get_free_bytes()) continue;
+    PageRevision successor = revisions[begin];
+    // Otherwise an old snapshot would retain every page that is created and freed after it.
+    if (page->get_entry_count() == 0) {
+      successor = {.version = successor.version, .origin = successor.origin, .redo = kStubRedo};
+    } else if (series_bytes <= kPageBytes - page->get_free_bytes()) {
+      continue;
+    }
     append_revisions(revisions.first(begin).subspan(next_index), history);
+    encode_to(history, successor);
     append_image(revisions[end - 1], encode_page_image(*page), history);
     next_index = end;
   }
@@ -199,10 +216,11 @@ Result<MaterializedPage> materialize_page(std::string_view history, const Snapsh
   const std::vector<PageRevision> revisions = TRY(decode_revisions({&history, 1}));
   const Chain chain = find_chain(revisions, snapshot);
   // A later image may have replaced the snapshot's version, unless the chain's successor is still
-  // here. Any other gap is a revision from a log that is applied beyond the snapshot only in part.
+  // here, and outside the snapshot. Any other gap is a revision from a log that is applied beyond
+  // the snapshot only in part.
   const Revisions later = Revisions(revisions).subspan(chain.end);
   if (std::ranges::any_of(later, &PageRevision::is_image) &&
-      later.front().version != chain.version + 1) {
+      (later.front().version != chain.version + 1 || snapshot.includes(later.front().origin))) {
     return make_error(ErrorCode::kSnapshotTooOld, "version {} has been collected",
                       chain.version + 1);
   }

@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "page/redo.h"
+#include "tests/support/result_assertions.h"
 
 namespace quorate {
 namespace {
@@ -129,6 +130,42 @@ TEST(PageHistoryTest, CompactionOfRevisionsInAnyOrderKeepsEveryRetainedVersion) 
           << "round " << round << ", index " << index;
     }
   }
+}
+
+// Version 1 stores a large value, and version 2 erases every entry, as freeing the page does.
+class FreedPageHistoryTest : public testing::Test {
+ protected:
+  static std::string compact_beside_old_snapshot(std::string_view history) {
+    return compact_histories({&history, 1}, {.recent = make_snapshot(2), .pinned = {{}}});
+  }
+
+  const std::string history_ =
+      encode(PageRevision{1,
+                          {.index = 1},
+                          false,
+                          encode(PageOperation(InsertEntry{.value = std::string(8000, 'x')}))}) +
+      encode(PageRevision{2, {.index = 2}, false, make_image(2)});
+  const std::string compacted_ = compact_beside_old_snapshot(history_);
+};
+
+TEST_F(FreedPageHistoryTest, EarlierSnapshotRetainsNoContents) {
+  EXPECT_LT(compacted_.size(), 64);
+  EXPECT_EQ(compact_beside_old_snapshot(compacted_), compacted_);
+  EXPECT_EQ(materialize_page(compacted_, make_snapshot(0)).value().version, 0);
+  EXPECT_EQ(materialize_page(compacted_, make_snapshot(2)).value().image, make_image(2));
+  EXPECT_EQ(select_revisions(compacted_, make_snapshot(0)).value(), "");
+}
+
+TEST_F(FreedPageHistoryTest, CollectedVersionIsNeitherServedNorRestored) {
+  for (const std::string& history : {compacted_, compact(compacted_, 1)}) {
+    EXPECT_EQ(get_result_sqlstate(count_entries(history, 1)), "72000");
+    EXPECT_EQ(get_result_sqlstate(select_revisions(history, make_snapshot(1))), "72000");
+  }
+}
+
+TEST_F(FreedPageHistoryTest, MergeWithAFullCopyKeepsTheContents) {
+  EXPECT_EQ(count_entries(compact(compacted_ + history_, 1), 1).value(), 1);
+  EXPECT_EQ(count_entries(compact(history_ + compacted_, 1), 1).value(), 1);
 }
 
 TEST(PageHistoryTest, OneVersionIn256NeedsANewImage) {

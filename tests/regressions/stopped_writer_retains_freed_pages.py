@@ -1,8 +1,6 @@
 """While a writer is down, storage keeps every overwritten large value for up to 30 minutes.
 
 The only row, of 100 kB, is overwritten 1,000 times in 60 s. --control kills no writer.
-
-Depends on timing.
 """
 import argparse
 import os
