@@ -1,0 +1,30 @@
+#include "storage/snapshot_retention.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/support/manual_event_loop.h"
+
+namespace quorate {
+namespace {
+
+class NullNetwork final : public Network {
+  void set_receiver(MessageReceiver& /*receiver*/) override {}
+  void send(NodeId /*destination*/, std::string_view /*message*/) override {}
+};
+
+TEST(SnapshotRetentionTest, LaggingNodeCollectsNothingBesideALongSnapshot) {
+  ManualEventLoop loop;
+  NullNetwork network;
+  NodeContext context({.nodes = {{}}}, NodeId(), loop, network, [] {});
+  SnapshotRetention retention(context, kMaxSnapshotAge, /*collection_delay=*/{});
+  const Snapshot long_snapshot{{10}};
+  const Snapshot recent{{100}};
+  retention.handle(SnapshotHold{.snapshot = long_snapshot, .later_snapshots = {recent}});
+  ASSERT_FALSE(retention.take_due_snapshots(long_snapshot));
+
+  EXPECT_FALSE(retention.take_due_snapshots(Snapshot{{99}}));
+  EXPECT_EQ(retention.take_due_snapshots(recent).value_or(RetainedSnapshots()).recent, recent);
+}
+
+}  // namespace
+}  // namespace quorate
