@@ -16,11 +16,14 @@ a file is released only when every log has passed it. The file count limit exemp
 ## Fix
 
 The file count limit also applies to unarchived entries in the files before an unarchived entry that has
-been dropped.
+been dropped. That made an archiver miss those entries too.
+
+[Rewriting the retained entries](new-backup-lets-wal-exceed-retention.md) has replaced this rule. The test now
+expects that the idle log keeps its entry, in at most 12 files instead of 40.
 
 ## Cost
 
-An archiver that returns after a gap also misses those entries of the other logs.
+That of the rewrite.
 
 ## Test
 

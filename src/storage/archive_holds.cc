@@ -1,6 +1,9 @@
 #include "storage/archive_holds.h"
 
+#include <absl/numeric/int128.h>
+
 #include <algorithm>
+#include <numeric>
 #include <ranges>
 
 #include "storage/cluster_progress.h"
@@ -67,12 +70,16 @@ std::vector<std::uint64_t> ArchiveHolds::get_archive_ids() const {
   return archive_ids;
 }
 
-Snapshot ArchiveHolds::get_entries_in_any_archive() const {
-  Snapshot archived;
-  for (const auto& [archive_id, hold] : holds_) {
-    archived.unite(hold.archived);
+std::vector<Snapshot> ArchiveHolds::get_truncation_steps() const {
+  std::vector<Snapshot> steps;
+  std::ranges::transform(std::views::values(holds_), std::back_inserter(steps), &Hold::archived);
+  std::ranges::sort(steps, {}, [](const Snapshot& archived) {
+    return std::accumulate(archived.indexes.begin(), archived.indexes.end(), absl::uint128());
+  });
+  for (std::size_t count = steps.size(); count > 1; --count) {
+    steps[count - 2].intersect(steps[count - 1]);
   }
-  return archived;
+  return steps;
 }
 
 Snapshot ArchiveHolds::get_archived_entries() const {

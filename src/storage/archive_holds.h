@@ -26,8 +26,8 @@ class ArchiveHolds {
   [[nodiscard]] std::vector<std::uint64_t> get_archive_ids() const;
   // Returns the entries that no archiver will read any more, which are unbounded without a hold.
   [[nodiscard]] Snapshot get_archived_entries() const;
-  // Returns the entries that at least one archive has.
-  [[nodiscard]] Snapshot get_entries_in_any_archive() const;
+  // Element n has the entries that every archive has, except for the n that are furthest behind.
+  [[nodiscard]] std::vector<Snapshot> get_truncation_steps() const;
 
  private:
   struct Hold {

@@ -33,9 +33,6 @@ class ClusterProgress {
   [[nodiscard]] Snapshot get_archived_entries() const {
     return archive_holds_.get_archived_entries();
   }
-  [[nodiscard]] Snapshot get_entries_in_any_archive() const {
-    return archive_holds_.get_entries_in_any_archive();
-  }
 
   // Returns the entries of which node, which stores segment, has checkpointed every record for it.
   [[nodiscard]] Snapshot get_held(NodeId node, SegmentId segment) const;
@@ -45,6 +42,8 @@ class ClusterProgress {
 
   // Returns the entries that no replica, learner or archiver will read any more.
   [[nodiscard]] Snapshot get_consumed_entries() const;
+  // Returns the entries that each of nodes has checkpointed, gaps notwithstanding.
+  [[nodiscard]] Snapshot get_consumed_entries(std::span<const NodeId> nodes) const;
 
   // Returns a closed snapshot that every snapshot of a recently heard writer includes, or nothing
   // if there is no such writer. See SnapshotRetention for the snapshots of silent writers.
@@ -63,7 +62,6 @@ class ClusterProgress {
   };
 
   [[nodiscard]] Snapshot get_droppable_entries(SegmentId segment) const;
-  [[nodiscard]] Snapshot get_consumed_entries(std::span<const NodeId> nodes) const;
 
   const NodeContext& context_;
   // One segment of each distinct replica set.

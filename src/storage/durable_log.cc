@@ -14,14 +14,17 @@ void ReplayedLog::apply(LogStateRecord record) {
   entries.erase(entries.begin(), entries.upper_bound(record.base.position.index));
   may_lack_state = false;
   // An empty state was written by a start that had met the gap.
-  if (entries.empty() || record.is_empty) may_lack_last_entry = false;
+  if (entries.upper_bound(rewritten_index) == entries.end() || record.is_empty) {
+    may_lack_last_entry = false;
+  }
   state = std::move(record);
   epochs.clear();
 }
 
 void ReplayedLog::apply(const EpochStartsRecord& record) {
+  // A replica that skipped entries also listed its unchosen markers, so no range claims an entry.
   for (const auto& [epoch, index] : record.positions) {
-    epochs.push_back({.epoch = epoch, .first_index = index, .last_index = index});
+    epochs.push_back({.epoch = epoch, .first_index = index});
   }
 }
 
@@ -30,6 +33,12 @@ void ReplayedLog::apply(LogEntryRecord record) {
   entries.erase(entries.lower_bound(state.last_index), entries.end());
   entries.emplace(state.last_index, std::move(record));
   may_lack_last_entry = false;
+}
+
+void ReplayedLog::apply(RewrittenEntryRecord record) {
+  const LogIndex index = record.original.entry.header.position.index;
+  rewritten_index = std::max(rewritten_index, index);
+  entries.insert_or_assign(index, std::move(record.original));
 }
 
 bool ReplayedLog::drop_disconnected_entries() {
@@ -128,6 +137,15 @@ void DurableLog::erase_discarded_entries(const ForcedRestart& restart) {
 void DurableLog::write_state() {
   wal_.append(WalRecord(make_state_record()));
   wal_.append(WalRecord(EpochRangesRecord{slot_, log_.get_history().epochs}));
+}
+
+LogIndex DurableLog::rewrite_entries(LogIndex after_index, std::size_t byte_limit) {
+  LogPosition last = log_.get_header(after_index).position;
+  for (LogEntry& entry : log_.read_entries(after_index, byte_limit, /*includes_unchosen=*/false)) {
+    const LogPosition previous = std::exchange(last, entry.header.position);
+    wal_.append(WalRecord(RewrittenEntryRecord{{slot_, previous, std::move(entry)}}));
+  }
+  return last.index;
 }
 
 LogStateRecord DurableLog::make_state_record() const {

@@ -29,6 +29,12 @@ struct LogEntryRecord {
   LogEntry entry;
 };
 
+// Repeats a chosen entry, so that the file with its earlier record can be released. It leaves the
+// later entries as they are.
+struct RewrittenEntryRecord {
+  LogEntryRecord original;
+};
+
 // Follows a LogStateRecord. Only the entries through its base count.
 struct EpochRangesRecord {
   Slot slot = 0;
@@ -43,16 +49,20 @@ struct EpochStartsRecord {
 
 // The order of the alternatives is part of the storage format.
 using WalRecord = std::variant<LogStateRecord, LogEntryRecord, Membership, ForcedRestartList,
-                               EpochStartsRecord, EpochRangesRecord>;
+                               EpochStartsRecord, EpochRangesRecord, RewrittenEntryRecord>;
 
 // What the WAL holds of one log.
 struct ReplayedLog {
   void apply(LogStateRecord record);
   void apply(LogEntryRecord record);
+  void apply(RewrittenEntryRecord record);
   void apply(const EpochStartsRecord& record);
   void apply(EpochRangesRecord record) { epochs = std::move(record.epochs); }
   // Records of this log may be absent at this point of the WAL.
-  void record_gap() { may_lack_state = may_lack_last_entry = true; }
+  void record_gap() {
+    may_lack_state = may_lack_last_entry = true;
+    rewritten_index = 0;
+  }
 
   // Drops the entries from the first one that does not follow its predecessor. Returns whether the
   // log is certainly as it was written.
@@ -68,6 +78,8 @@ struct ReplayedLog {
   // back the entry that it replaced.
   bool may_lack_state = false;
   bool may_lack_last_entry = false;
+  // The highest index of a RewrittenEntryRecord after the last gap.
+  LogIndex rewritten_index = 0;
 };
 
 // The state of a log replica that survives a restart. Changes take effect at once and are appended
@@ -108,6 +120,9 @@ class DurableLog {
 
   // Makes every earlier WAL record obsolete, except those of the retained entries.
   void write_state();
+  // Appends the chosen entries that follow after_index to the WAL again, up to the first one that
+  // reaches byte_limit. Returns the last index. Requires at least the index of the base.
+  LogIndex rewrite_entries(LogIndex after_index, std::size_t byte_limit);
 
  private:
   [[nodiscard]] LogStateRecord make_state_record() const;

@@ -22,6 +22,9 @@ Result<Membership> LogStore::open(const Topology& topology) {
   const auto apply =
       Overloaded{[&](Membership& logged) { membership = std::move(logged); },
                  [&](ForcedRestartList& logged) { guard.set_forced_restarts(std::move(logged)); },
+                 [&](RewrittenEntryRecord& record) {
+                   replayed_logs_.at(record.original.slot).apply(std::move(record));
+                 },
                  [&](auto& record) { replayed_logs_.at(record.slot).apply(std::move(record)); }};
   const auto apply_records = [&](std::string_view records) -> Result<void> {
     is_disk_empty = false;
@@ -293,7 +296,9 @@ void LogStore::tick(const Checkpoint& checkpoint) {
     truncate_logs(checkpoint);
     if (!wal_.is_backlogged()) release_wal_files();
     if (is_full()) request_checkpoints();
+    start_rewrite_if_due();
   }
+  continue_rewrite();
 }
 
 void LogStore::check_suspended_wal() {
@@ -342,21 +347,11 @@ void LogStore::truncate_logs(const Checkpoint& checkpoint) {
   unneeded.intersect(checkpoint.closed_snapshot);
 
   // Frames are padded, so small entries fill the disk long before the memory.
-  const std::size_t max_file_count = options_.log_retention_bytes / options_.wal_file_bytes + 2;
+  const std::size_t max_file_count = get_max_file_count();
   Snapshot archived = progress_.get_archived_entries();
   if (file_boundaries_.size() > max_file_count) {
     unneeded.unite(file_boundaries_[file_boundaries_.size() - max_file_count].last_indexes);
     unneeded.intersect(archived);
-    // The archive ends at a dropped unarchived entry, so it must not retain the files before that.
-    for (const FileBoundary& boundary :
-         file_boundaries_ | std::views::take(file_boundaries_.size() - max_file_count + 1)) {
-      const auto has_later_gap = [&](const auto& entry) {
-        return entry.second->get_entries().get_base().position.index >
-               std::max(archived[entry.first], boundary.last_indexes[entry.first]);
-      };
-      if (std::ranges::none_of(logs_, has_later_gap)) break;
-      unneeded.unite(boundary.last_indexes);
-    }
   }
   unneeded.intersect(permitted);
   drop_entries(unneeded, /*retained_bytes=*/0);
@@ -371,9 +366,10 @@ void LogStore::truncate_logs(const Checkpoint& checkpoint) {
     archived_bytes += log->get_entries().measure_prefix(progress_.get_archived_entries()[slot]);
   }
   // An abandoned archive must not cause a gap in a current one.
-  Snapshot partly_archived = progress_.get_entries_in_any_archive();
-  partly_archived.intersect(permitted);
-  drop_entries(partly_archived, options_.log_retention_bytes + archived_bytes);
+  for (Snapshot partly_archived : progress_.get_archive_holds().get_truncation_steps()) {
+    partly_archived.intersect(permitted);
+    drop_entries(partly_archived, options_.log_retention_bytes + archived_bytes);
+  }
   drop_entries(permitted, options_.log_retention_bytes + archived_bytes);
 }
 
@@ -405,16 +401,55 @@ void LogStore::release_wal_files() {
     file_boundaries_.push_back({.file = last_seen_file_, .last_indexes = last_indexes});
   }
 
-  std::optional<WriteAheadLog::FileSequence> first_needed_file;
-  while (!file_boundaries_.empty() &&
-         base_indexes.includes(file_boundaries_.front().last_indexes)) {
-    first_needed_file = file_boundaries_.front().file;
-    file_boundaries_.pop_front();
+  // A log that a later epoch has shortened might never reach its earlier last index again.
+  for (FileBoundary& boundary : file_boundaries_) {
+    boundary.last_indexes.intersect(last_indexes);
   }
-  if (!first_needed_file) return;
+  const auto first_needed = std::ranges::find_if(file_boundaries_, [&](const auto& boundary) {
+    return !base_indexes.includes(boundary.last_indexes);
+  });
+  if (first_needed != file_boundaries_.begin()) release_files_before(std::prev(first_needed)->file);
+}
+
+void LogStore::release_files_before(WriteAheadLog::FileSequence file) {
+  std::erase_if(file_boundaries_, [&](const auto& boundary) { return boundary.file <= file; });
   write_state();
-  wal_.run_when_durable(this,
-                        [this, file = *first_needed_file] { wal_.release_files_before(file); });
+  wal_.run_when_durable(this, [this, file] { wal_.release_files_before(file); });
+}
+
+// An archive's entries are limited by their own size, but small ones are mostly padding on disk.
+// Before each rewrite, the WAL has grown by at least as much as it copies.
+void LogStore::start_rewrite_if_due() {
+  if (rewrite_ || is_rewrite_step_pending_ || file_boundaries_.empty() || !is_active() ||
+      wal_.get_full_file_count() <= get_max_file_count() + get_bytes() / options_.wal_file_bytes ||
+      progress_.get_archived_entries().includes(file_boundaries_.front().last_indexes)) {
+    return;
+  }
+  rewrite_ = {.boundary = file_boundaries_.back()};
+}
+
+void LogStore::continue_rewrite() {
+  if (!rewrite_ || is_rewrite_step_pending_ || wal_.is_backlogged()) return;
+  // Commits wait for the step that shares their frame.
+  constexpr std::size_t kStepBytes = std::size_t{1} << 20U;
+  bool is_complete = true;
+  for (const auto& [slot, log] : logs_) {
+    const CommitLog& entries = log->get_entries();
+    LogIndex& copied_index = rewrite_->copied_indexes[slot];
+    copied_index = std::max(copied_index, entries.get_base().position.index);
+    if (copied_index >= std::min(rewrite_->boundary.last_indexes[slot], entries.get_last().index)) {
+      continue;
+    }
+    copied_index = log->rewrite_entries(copied_index, kStepBytes);
+    is_complete = false;
+    break;
+  }
+  if (is_complete) {
+    release_files_before(rewrite_->boundary.file);
+    rewrite_.reset();
+  }
+  is_rewrite_step_pending_ = true;
+  wal_.run_when_durable(this, [this] { is_rewrite_step_pending_ = false; });
 }
 
 }  // namespace quorate

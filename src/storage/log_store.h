@@ -81,7 +81,16 @@ class LogStore {
     Snapshot last_indexes;
   };
 
+  // Copies the retained entries of the files before boundary to the end of the WAL.
+  struct Rewrite {
+    FileBoundary boundary;
+    Snapshot copied_indexes;
+  };
+
   [[nodiscard]] bool is_full() const;
+  [[nodiscard]] std::size_t get_max_file_count() const {
+    return options_.log_retention_bytes / options_.wal_file_bytes + 2;
+  }
   // These use replayed unless the log is in memory.
   void assign_replica(Slot slot, ReplayedLog&& replayed);
   void retire_replica(Slot slot, ReplayedLog replayed);
@@ -100,6 +109,9 @@ class LogStore {
   bool drop_entries(const Snapshot& droppable, std::size_t retained_bytes);
   void request_checkpoints();
   void release_wal_files();
+  void release_files_before(WriteAheadLog::FileSequence file);
+  void start_rewrite_if_due();
+  void continue_rewrite();
 
   NodeContext& context_;
   const StorageOptions& options_;
@@ -117,6 +129,8 @@ class LogStore {
   std::string reported_obstacles_;
   std::deque<FileBoundary> file_boundaries_;
   WriteAheadLog::FileSequence last_seen_file_ = 0;
+  std::optional<Rewrite> rewrite_;
+  bool is_rewrite_step_pending_ = false;
 };
 
 }  // namespace quorate

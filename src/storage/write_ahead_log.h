@@ -52,6 +52,9 @@ class WriteAheadLog {
   // Records appended from now on go to this file or a later one.
   [[nodiscard]] FileSequence get_current_file() const { return file_.sequence; }
 
+  // Counts neither the current file nor the released ones.
+  [[nodiscard]] std::size_t get_full_file_count() const { return full_files_.size(); }
+
   // Declares the records in earlier files obsolete.
   void release_files_before(FileSequence sequence);
 

@@ -49,6 +49,42 @@ TEST(ReplayedLogTest, LaterStateAndEntryShowThatTheGapHeldNothingNeeded) {
   EXPECT_TRUE(log.drop_disconnected_entries());
 }
 
+TEST(ReplayedLogTest, RewrittenEntriesReplaceThoseOfReleasedFiles) {
+  for (const bool has_later_entry : {false, true}) {
+    ReplayedLog log;
+    log.record_gap();
+    if (has_later_entry) log.apply(make_entry_record({1, 2}, 1));
+    log.apply(RewrittenEntryRecord{make_entry_record({}, 1)});
+    log.apply(RewrittenEntryRecord{make_entry_record({1, 1}, 1)});
+    log.apply(LogStateRecord{.is_empty = false, .last_index = has_later_entry ? 3U : 2U});
+
+    EXPECT_TRUE(log.drop_disconnected_entries());
+    EXPECT_EQ(log.entries.size(), log.state.last_index);
+  }
+}
+
+TEST(ReplayedLogTest, RewrittenEntryDoesNotConfirmALaterOneFromBeforeTheGap) {
+  ReplayedLog log = make_log_with_gap();
+  log.apply(RewrittenEntryRecord{make_entry_record({}, 1)});
+  log.apply(LogStateRecord{.is_empty = false, .last_index = 2});
+
+  EXPECT_FALSE(log.drop_disconnected_entries());
+}
+
+TEST(ReplayedLogTest, UnchosenMarkerAmongEpochStartsIsNoConflict) {
+  const auto replay_starts = [](std::vector<LogPosition> positions) {
+    ReplayedLog log;
+    log.apply(EpochStartsRecord{.positions = std::move(positions)});
+    return LogHistory{.epochs = log.epochs, .chosen_index = 200};
+  };
+  // This replica skipped to entry 200 while it had the unchosen marker of epoch 5.
+  const LogHistory skipped = replay_starts({{4, 1}, {5, 100}, {6, 200}});
+  const LogHistory peer = replay_starts({{4, 1}, {6, 100}});
+
+  EXPECT_FALSE(skipped.conflicts_with(peer));
+  EXPECT_TRUE(peer.conflicts_with(make_entry_history({4, 150}, /*low_water_mark=*/0)));
+}
+
 TEST(WalRecordTest, ForcedRestartListKeepsItsStoredBytes) {
   const ForcedRestart restart{.last_positions = {{{.epoch = 2, .index = 4}}},
                               .boundary_epoch = 5,

@@ -23,6 +23,16 @@ class StorageLimitTest : public Scenario {
     options.storage.max_held_bytes = 1;
   }
 
+  // Fills 60% of the retention with entries of writers B and C.
+  void fill_other_logs() {
+    const LogStore& logs = get_cluster().find_storage(kObservedNode)->storage_node.get_logs();
+    for (const NodeId writer : {kWriterB, kWriterC}) {
+      while (logs.find_entries(get_slot(writer))->get_bytes() < 3 * kRetentionBytes / 10) {
+        commit(writer, plan_increment({kZ}));
+      }
+    }
+  }
+
   void increment_slowly(int commit_count) {
     for (int count = 0; count < commit_count; ++count) {
       commit(kWriterA, plan_increment({kX}));
@@ -61,12 +71,7 @@ TEST_F(StorageLimitTest, ArchivedEntriesAreDroppedBeforeUnarchivedOnes) {
 TEST_F(StorageLimitTest, AbandonedArchiveCausesNoGapInACurrentOne) {
   StorageNode& node = get_cluster().find_storage(kObservedNode)->storage_node;
   set_archived_entries(node.get_status().applied);
-  for (const NodeId writer : {kWriterB, kWriterC}) {
-    const CommitLog& log = *node.get_logs().find_entries(get_slot(writer));
-    while (log.get_bytes() < 3 * kRetentionBytes / 10) {
-      commit(writer, plan_increment({kZ}));
-    }
-  }
+  fill_other_logs();
   const Snapshot archived = node.get_status().applied;
   constexpr std::uint64_t kCurrentArchiveId = 2;
   set_archived_entries(archived, kCurrentArchiveId);
@@ -80,7 +85,27 @@ TEST_F(StorageLimitTest, AbandonedArchiveCausesNoGapInACurrentOne) {
   set_archived_entries(make_unbounded_snapshot(), kCurrentArchiveId);
 }
 
+TEST_F(StorageLimitTest, AbandonedArchiveCausesNoGapInTheSlowerOfTwoOthers) {
+  StorageNode& node = get_cluster().find_storage(kObservedNode)->storage_node;
+  set_archived_entries(node.get_status().applied);
+  fill_other_logs();
+  const Snapshot archived = node.get_status().applied;
+  constexpr std::uint64_t kSlowArchiveId = 2;
+  constexpr std::uint64_t kFastArchiveId = 3;
+  set_archived_entries(archived, kSlowArchiveId);
+  const CommitLog& log = *node.get_logs().find_entries(get_slot(kWriterA));
+  while (log.get_bytes() < 7 * kRetentionBytes / 10) {
+    increment_slowly(10);
+    set_archived_entries(node.get_status().applied, kFastArchiveId);
+    ASSERT_LE(log.get_base().position.index, archived[get_slot(kWriterA)]);
+  }
+  for (std::uint64_t archive_id = 1; archive_id <= kFastArchiveId; ++archive_id) {
+    set_archived_entries(make_unbounded_snapshot(), archive_id);
+  }
+}
+
 class WalLimitTest : public StorageLimitTest {
+ protected:
   void adjust_options(ClusterOptions& options) override {
     StorageLimitTest::adjust_options(options);
     options.storage.wal_file_bytes = kRetentionBytes;
@@ -103,9 +128,58 @@ TEST_F(WalLimitTest, UnarchivedEntryOfAnIdleLogDoesNotRetainEveryFile) {
   EXPECT_LT(idle_log.get_base().position.index, unarchived_index);
 
   increment_slowly(1000);
-  EXPECT_GE(idle_log.get_base().position.index, unarchived_index);
-  EXPECT_LE(get_cluster().get_device(kObservedNode).image.files.size(), 40);
+  EXPECT_LT(idle_log.get_base().position.index, unarchived_index);
+  EXPECT_LE(get_cluster().get_device(kObservedNode).image.files.size(), 12);
   set_archived_entries(make_unbounded_snapshot());
+}
+
+TEST_F(WalLimitTest, UnarchivedEntriesAreRewrittenWithoutPaddingAndSurviveRestarts) {
+  const Snapshot archived = get_storage_status(kObservedNode).applied;
+  set_archived_entries(archived);
+  commit(kWriterB, plan_increment({kZ}));
+  for (int round = 0; round < 2; ++round) {
+    increment_slowly(90);
+    EXPECT_LE(get_cluster().get_device(kObservedNode).image.files.size(), 9);
+
+    crash(get_cluster().get_storage_nodes(), CrashKind::kPowerLoss);
+    restart(get_cluster().get_storage_nodes());
+    set_archived_entries(archived);
+    wait_until_ready(get_cluster().get_storage_nodes());
+    const LogStore& logs = get_cluster().find_storage(kObservedNode)->storage_node.get_logs();
+    for (const Slot slot : {get_slot(kWriterA), get_slot(kWriterB)}) {
+      EXPECT_LE(logs.find_entries(slot)->get_base().position.index, archived[slot]);
+    }
+  }
+  set_archived_entries(make_unbounded_snapshot());
+}
+
+// A writer can have several undecided attempts.
+class PipelinedWalLimitTest : public WalLimitTest {
+  void adjust_options(ClusterOptions& options) override {
+    WalLimitTest::adjust_options(options);
+    options.storage.max_held_bytes = StorageOptions().max_held_bytes;
+  }
+};
+
+TEST_F(PipelinedWalLimitTest, ReplacedEntriesOfADeadWriterRetainNoFile) {
+  commit(kWriterB, plan_increment({kZ}));
+  const std::vector<RuleId> rules = {
+      drop<AppendRequest>({kWriterB}, get_other_storage({kObservedNode})),
+      drop<CopyLogReply>({kObservedNode}, kAnyNode), drop<EpochReply>({kObservedNode}, kAnyNode)};
+  for (const RegisterId id : {kY, kZ}) {
+    start(kWriterB, plan_increment({id}));
+    run_for(20ms);
+  }
+  increment_slowly(20);
+  const LogStore& logs = get_cluster().find_storage(kObservedNode)->storage_node.get_logs();
+  const LogIndex unchosen_index = logs.find_entries(get_slot(kWriterB))->get_last().index;
+  crash({kWriterB});
+  run_for(3s);
+  ASSERT_LT(logs.find_entries(get_slot(kWriterB))->get_last().index, unchosen_index);
+  remove_rules(rules);
+
+  increment_slowly(400);
+  EXPECT_LE(get_cluster().get_device(kObservedNode).image.files.size(), 8);
 }
 
 using SnapshotLimitTest = Scenario;

@@ -2,8 +2,6 @@
 
 The hold limits the bytes of entries, but each commit of a lone client takes a 4 KiB frame.
 --control omits the backup.
-
-Depends on timing.
 """
 import argparse
 import subprocess
