@@ -21,15 +21,27 @@ itself.
 The subdirectories of an earlier release get their owner at the first start. Afterwards, one without an owner
 is refused. At that start, E5 keeps a `wal/` that is ahead of four intact replicas from being copied.
 
-A foreign `pages/` at that start is still accepted if its checkpoint is behind the logs. It holds only positions,
-and the WAL has usually dropped those entries. Requiring a WAL that continues the checkpoint was rejected,
-because commit `9e4685c` truncated past checkpoints (ADMIN-17), so intact directories would be refused.
+Nothing in a `pages/` of an earlier release names its cluster. Requiring a WAL that continues its checkpoint was
+rejected, because commit `9e4685c` truncated past checkpoints (ADMIN-17). Copying all pages again would leave no
+source, because every node is upgraded at once. Each node therefore catches up, and compares its pages with three
+other replicas before it serves any. Replicas at different checkpoints are comparable, because each version has an origin.
+
+A comparison of all pages would keep a cluster of 100 GB down for an estimated half hour. It covers 256 MiB, divided
+among the segments, which includes the system trees. That leaves a larger store that shares all those pages with this
+cluster, such as one restored from its backup. `cluster verify`, the last step of an upgrade, reports that.
+
+A shorter foreign `wal/` fed its entries to lagging page stores. Restart messages now carry checksums of the last
+commits, and a mismatch is a conflict (E4). If the peers have dropped those entries, the restart skips them, and the
+replica serves no entry until then.
 
 ## Cost
 
-If four disks are old copies or lag at the first start after the upgrade, it needs `force-restart`.
+If four disks are old copies or lag at the first start after the upgrade, it can need `force-restart`. That start
+waits for the comparison. A replica that an earlier release has left with wrong pages must be emptied. The protocol
+version rises.
 
 ## Test
 
-`DataDirectoryTest.RefusesASubdirectoryOfAnotherCluster`, `tests/regressions/foreign_wal_at_upgrade_overwrites_replicas.py`.
-`tests/known_issues/foreign_pages_at_upgrade_are_served.py` shows what remains.
+`DataDirectoryTest.RefusesASubdirectoryOfAnotherCluster`, `LegacyPageCheckTest`, `EntryDigestsTest`, and in
+`tests/regressions`: `foreign_wal_at_upgrade_overwrites_replicas.py`, `foreign_pages_at_upgrade_are_served.py` and
+`shorter_foreign_wal_at_upgrade_is_applied.py`.

@@ -122,7 +122,8 @@ Result<BackupReply> BackupSource::create_reply(const ReadLogsRequest& request) {
     const CommitLog* const log = node_.get_logs().find_entries(slot);
     const std::optional<EntryHeader>& previous = request.previous.at(slot);
     if (!previous) continue;
-    if (log == nullptr || !log->contains(previous->position) ||
+    if (log == nullptr || node_.get_logs().may_be_foreign(slot) ||
+        !log->contains(previous->position) ||
         match_history(*log, *previous) == HistoryMatch::kOther) {
       return make_error(ErrorCode::kUnavailable, "log {} has no entry {} of epoch {}", slot,
                         previous->position.index, previous->position.epoch);
@@ -137,7 +138,7 @@ Result<BackupReply> BackupSource::create_reply(const ReadPagesRequest& request) 
   TRY(check_history(request.history_id));
   PageDatabase& database = node_.get_database();
   const SegmentId segment = get_segment(request.first_page);
-  if (!database.get_checkpoint().is_complete(segment) ||
+  if (!node_.are_pages_verified() || !database.get_checkpoint().is_complete(segment) ||
       !database.get_checkpoint().get_held(segment).includes(request.required)) {
     return make_error(ErrorCode::kUnavailable,
                       "segment {} is not checkpointed through the start of the backup", segment);

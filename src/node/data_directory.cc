@@ -16,6 +16,8 @@ constexpr std::string_view kRestoreFileName = "awaits-restore";
 constexpr std::string_view kOwnerPrefix = "owner-";
 // Absent from a data directory whose subdirectories were written by a release without owners.
 constexpr std::string_view kOwnersFileName = "has-owners";
+// Present from the first start on such subdirectories until their pages have matched the peers'.
+constexpr std::string_view kUnverifiedPagesFileName = "unverified-pages";
 
 Result<FileDescriptor> lock_directory(const std::filesystem::path& path) {
   TRY(ensure_directory(path));
@@ -37,8 +39,8 @@ Result<void> check_or_record_identity(const std::filesystem::path& path,
                     std::string(recorded_identity), identity);
 }
 
-// With requires_owner, a subdirectory that has contents must have an owner.
-Result<void> check_owner(const std::filesystem::path& subdirectory, const std::string& owner_name,
+// Returns whether subdirectory has contents but no owner. With requires_owner, that is an error.
+Result<bool> check_owner(const std::filesystem::path& subdirectory, const std::string& owner_name,
                          bool requires_owner) {
   bool has_contents = false;
   std::error_code error;
@@ -51,7 +53,8 @@ Result<void> check_owner(const std::filesystem::path& subdirectory, const std::s
                       "{} belongs to another node or cluster: it has {}, expected {}",
                       subdirectory.native(), name, owner_name);
   }
-  if (!requires_owner || !has_contents || is_existing_path(subdirectory / owner_name)) return {};
+  if (!has_contents || is_existing_path(subdirectory / owner_name)) return false;
+  if (!requires_owner) return true;
   return make_error(ErrorCode::kConfigFileError,
                     "{} may belong to another node or cluster. If it is this node's, create the "
                     "directory {} in it; otherwise move it aside",
@@ -76,11 +79,14 @@ Result<DataDirectory> DataDirectory::open(const std::filesystem::path& path,
                                       compute_checksum(config.cluster_id), get_node_index(node.id));
   if (node.role != NodeRole::kStorage) return directory;
   const bool has_owners = TRY(probe_path(path / kOwnersFileName));
+  bool lacks_owner = false;
   // A restore deletes both subdirectories, so they are checked before it too.
   for (const auto& subdirectory : {directory.get_wal_path(), directory.get_pages_path()}) {
-    TRY(check_owner(subdirectory, directory.owner_name_, has_owners));
+    lacks_owner |= TRY(check_owner(subdirectory, directory.owner_name_, has_owners));
   }
-  if (!awaits_restore(path)) TRY(directory.record_owners());
+  if (awaits_restore(path)) return directory;
+  if (lacks_owner) TRY(replace_file(path / kUnverifiedPagesFileName, ""));
+  TRY(directory.record_owners());
   return directory;
 }
 
@@ -117,6 +123,14 @@ Result<void> DataDirectory::clear_restore_marker() {
 
 bool DataDirectory::is_new_volume() const {
   return is_existing_path(path_ / kNewVolumeFileName);
+}
+
+bool DataDirectory::has_unverified_pages() const {
+  return is_existing_path(path_ / kUnverifiedPagesFileName);
+}
+
+Result<void> DataDirectory::clear_unverified_pages_marker() {
+  return remove_file_durably(path_ / kUnverifiedPagesFileName);
 }
 
 Result<void> DataDirectory::clear_new_volume_marker() {

@@ -28,7 +28,10 @@ class DataDirectory {
   [[nodiscard]] std::filesystem::path get_wal_path() const { return path_ / "wal"; }
   [[nodiscard]] std::filesystem::path get_pages_path() const { return path_ / "pages"; }
   [[nodiscard]] bool is_new_volume() const;
+  // See StorageOptions::has_unverified_pages.
+  [[nodiscard]] bool has_unverified_pages() const;
 
+  Result<void> clear_unverified_pages_marker();
   // Call once the node's own files show that it has been active.
   Result<void> clear_new_volume_marker();
   // Call once the restored WAL and pages are durable.

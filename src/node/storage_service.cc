@@ -16,7 +16,9 @@ constexpr Duration kSpacePollInterval = std::chrono::milliseconds(500);
 constexpr std::uintmax_t kDefaultReservePercent = 15;
 
 StorageOptions get_storage_options(const NodeEnvironment& environment) {
-  StorageOptions options{.creates_volume = environment.data_directory->is_new_volume()};
+  StorageOptions options{
+      .creates_volume = environment.data_directory->is_new_volume(),
+      .has_unverified_pages = environment.data_directory->has_unverified_pages()};
   if (const std::optional<std::uint32_t> rate = environment.config.repair_mb_per_s) {
     options.copy_bytes_per_second = std::size_t{*rate} << 20U;
   }
@@ -60,7 +62,15 @@ class StorageService final : public NodeService {
     poll_free_space();
     backup_source_.start();
     TRY(node_.start());
-    if (data_directory_.is_new_volume()) finish_volume_creation();
+    // Until the node has been ready once, a crash repeats the creation.
+    if (data_directory_.is_new_volume()) {
+      clear_marker_when([this] { return node_.get_status().is_ready; },
+                        &DataDirectory::clear_new_volume_marker);
+    }
+    if (data_directory_.has_unverified_pages()) {
+      clear_marker_when([this] { return node_.are_pages_verified(); },
+                        &DataDirectory::clear_unverified_pages_marker);
+    }
     return {};
   }
 
@@ -96,6 +106,12 @@ class StorageService final : public NodeService {
       report.detail =
           fmt::format("repairing {} ranges of damaged pages", status.damaged_range_count);
     }
+    if (status.nodes_with_other_pages.any()) {
+      report.detail =
+          fmt::format("the pages may be of another cluster: they differ from those of {} replicas",
+                      status.nodes_with_other_pages.count());
+    }
+    if (status.is_scanning_origins) report.detail = "the checkpoint is damaged; reading all pages";
     if (status.is_rolling_back) report.detail = "erasing the page versions that were discarded";
     if (!status.page_store_error.empty()) report.detail = status.page_store_error;
     if (report.membership.version == 0) {
@@ -138,13 +154,14 @@ class StorageService final : public NodeService {
     loop_.schedule(kSpacePollInterval, [this] { poll_free_space(); });
   }
 
-  // Until the node has been ready once, a crash repeats the creation.
-  void finish_volume_creation() {
-    if (!node_.get_status().is_ready) {
-      loop_.schedule(kReadinessPollInterval, [this] { finish_volume_creation(); });
-    } else if (const Result<void> result = data_directory_.clear_new_volume_marker(); !result) {
+  void clear_marker_when(const std::function<bool()>& is_due,
+                         Result<void> (DataDirectory::*clear_marker)()) {
+    const auto retry = [=, this] { clear_marker_when(is_due, clear_marker); };
+    if (!is_due()) {
+      loop_.schedule(kReadinessPollInterval, retry);
+    } else if (const Result<void> result = (data_directory_.*clear_marker)(); !result) {
       spdlog::error("{}", result.error()->message);
-      loop_.schedule(std::chrono::seconds(1), [this] { finish_volume_creation(); });
+      loop_.schedule(std::chrono::seconds(1), retry);
     }
   }
 

@@ -166,6 +166,7 @@ bool HistoryGuard::admit_legacy_logs(NodeId sender, const Message& message,
   const Placement& placement = context_.get_placement();
   if (histories.size() != kSlotCount || placement.get_version() == 0 || storage_->has_active_log())
     return true;
+  storage_->record_matching_entries(sender, histories);
   legacy_logs_.record_histories(sender, histories);
   legacy_logs_.record_histories(context_.get_self(), get_latest_histories());
   const auto* const reply = std::get_if<RestartReply>(&message);

@@ -47,6 +47,8 @@ class HistoryGuard {
     [[nodiscard]] virtual LogHistories get_log_histories(std::size_t chosen_epoch_count) const = 0;
     // Returns whether one of histories conflicts with the node's log.
     [[nodiscard]] virtual bool has_conflict(const LogHistories& histories) const = 0;
+    // Maintains LogHistory::matching_nodes. Requires one history for each slot.
+    virtual void record_matching_entries(NodeId sender, const LogHistories& histories) = 0;
     [[nodiscard]] virtual bool has_active_log() const = 0;
     // The guard has adopted further forced restarts.
     virtual void handle_forced_restart() = 0;

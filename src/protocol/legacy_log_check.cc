@@ -1,7 +1,7 @@
 #include "protocol/legacy_log_check.h"
 
 #include <algorithm>
-#include <ranges>
+#include <set>
 
 namespace quorate {
 namespace {
@@ -10,24 +10,28 @@ LogIndex get_last_index(const LogHistory& log) {
   return log.epochs.empty() ? 0 : log.epochs.back().last_index;
 }
 
-bool lacks_id(const LogHistory& log) {
-  return !log.epochs.empty() && log.epochs.back().id == 0;
-}
-
 }  // namespace
 
-std::size_t LegacyLogCheck::count_possible_holders(Slot slot, LogIndex index) const {
+std::size_t LegacyLogCheck::count_possible_holders(Slot slot, LogIndex index,
+                                                   const Placement& placement) const {
   std::size_t holder_count = 0;
   std::size_t lost_count = 0;
-  for (const LogHistories& logs : std::views::values(histories_)) {
-    if (get_last_index(logs.at(slot)) >= index) {
+  std::set<NodeId> supporting_nodes;
+  for (const auto& [node, logs] : histories_) {
+    const LogHistory& log = logs.at(slot);
+    if (get_last_index(log) >= index) {
       ++holder_count;
-    } else if (logs.at(slot).is_lost) {
+      supporting_nodes.insert(node);
+      std::ranges::copy_if(
+          log.matching_nodes, std::inserter(supporting_nodes, supporting_nodes.end()),
+          [&](NodeId peer) { return placement.find_log_replica(slot, peer).has_value(); });
+    } else if (log.is_lost) {
       ++lost_count;
+      supporting_nodes.insert(node);
     }
   }
   // Fewer than three lost logs do not support a single holder, which may be the third faulty disk.
-  return holder_count == 1 && lost_count < kQuorum - 1 ? 1 : holder_count + lost_count;
+  return holder_count == 1 && lost_count < kQuorum - 1 ? 1 : supporting_nodes.size();
 }
 
 bool LegacyLogCheck::has_unconfirmed_entry(NodeId left, NodeId right,
@@ -37,10 +41,10 @@ bool LegacyLogCheck::has_unconfirmed_entry(NodeId left, NodeId right,
     const LogHistory& left_log = histories_.at(left).at(slot);
     const LogHistory& right_log = histories_.at(right).at(slot);
     const LogIndex chosen_index = std::max(left_log.chosen_index, right_log.chosen_index);
-    if ((lacks_id(left_log) || lacks_id(right_log)) &&
+    if ((left_log.lacks_epoch_id() || right_log.lacks_epoch_id()) &&
         std::min(get_last_index(left_log), get_last_index(right_log)) < chosen_index &&
         placement.find_log_replica(slot, left) && placement.find_log_replica(slot, right) &&
-        count_possible_holders(slot, chosen_index) < kQuorum - 1) {
+        count_possible_holders(slot, chosen_index, placement) < kQuorum - 1) {
       return true;
     }
   }

@@ -22,8 +22,10 @@ class LegacyLogCheck {
                                            const Placement& placement) const;
 
  private:
-  // Counts the nodes that have the entry at index, or have lost that log.
-  [[nodiscard]] std::size_t count_possible_holders(Slot slot, LogIndex index) const;
+  // Counts the nodes that have the entry at index, have lost that log, or have a shorter WAL of a
+  // holder's cluster, which may have been truncated.
+  [[nodiscard]] std::size_t count_possible_holders(Slot slot, LogIndex index,
+                                                   const Placement& placement) const;
 
   std::map<NodeId, LogHistories> histories_;
 };

@@ -4,6 +4,7 @@
 // of more than three disks (E4).
 
 #include <limits>
+#include <optional>
 #include <vector>
 
 #include "protocol/log_entry.h"
@@ -29,6 +30,15 @@ struct EpochRange {
   LogIndex last_index = 0;
 };
 
+// Tells an entry from another cluster's at the same position (E5).
+struct EntryDigest {
+  LogPosition position;
+  MembershipVersion membership_version = 0;
+  std::uint32_t header_checksum = 0;
+  // Absent if the replica has dropped the entry.
+  std::optional<std::uint32_t> attempts_checksum;
+};
+
 // What one node knows about the epochs of one log.
 struct LogHistory {
   // In ascending order.
@@ -37,6 +47,13 @@ struct LogHistory {
   LogIndex chosen_index = 0;
   // The replica was wiped or damaged, and has not recovered since. It may have held more (E5).
   bool is_lost = false;
+  // A restarting replica sets these two if lacks_epoch_id. The digests of matching_nodes have shown
+  // that their WALs are of the same cluster as this node's.
+  std::vector<EntryDigest> entry_digests;
+  std::vector<NodeId> matching_nodes;
+
+  // Returns whether an earlier release wrote the last entry.
+  [[nodiscard]] bool lacks_epoch_id() const { return !epochs.empty() && epochs.back().id == 0; }
 
   // Returns whether the two give an epoch different ids, or a chosen entry different epochs. That
   // is impossible within the fault limit.

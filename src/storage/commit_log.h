@@ -19,6 +19,10 @@ class CommitLog {
 
   // Requires an index from that of the base to that of the last entry.
   [[nodiscard]] const EntryHeader& get_header(LogIndex index) const;
+  // Requires the index of a retained entry.
+  [[nodiscard]] const LogEntry& get_entry(LogIndex index) const {
+    return entries_.at(index - base_.position.index - 1);
+  }
 
   [[nodiscard]] const EntryHeader& get_last_header() const {
     return entries_.empty() ? base_ : entries_.back().header;
@@ -72,9 +76,6 @@ class CommitLog {
 
   [[nodiscard]] Range find_range(LogIndex after_index, std::size_t byte_limit,
                                  bool includes_unchosen) const;
-  [[nodiscard]] const LogEntry& get_entry(LogIndex index) const {
-    return entries_.at(index - base_.position.index - 1);
-  }
 
   LogHistory history_;
   EntryHeader base_;

@@ -225,6 +225,7 @@ void LogReplica::handle(NodeId sender, const FetchRequest& request) {
 
 void LogReplica::answer_fetches() {
   if (!restart_.is_history_confirmed()) return;
+  if (may_be_foreign()) return;
   const CommitLog& entries = log_.get_entries();
   std::erase_if(open_fetches_, [&](const auto& open_fetch) {
     const auto& [requester, request] = open_fetch;

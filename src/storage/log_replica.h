@@ -25,6 +25,12 @@ class LogReplica {
   // Returns the last durable position, or nothing until the replica is active.
   [[nodiscard]] std::optional<LogPosition> get_durable_position() const;
 
+  // E5: entries of an earlier release that the peers have dropped cannot be compared with theirs.
+  // The restart skips them.
+  [[nodiscard]] bool may_be_foreign() const {
+    return !restart_.is_active() && log_.get_entries().get_history().lacks_epoch_id();
+  }
+
   void tick();
   // Requires that this replica's own assignment is unchanged.
   void handle_membership_change() { restart_.handle_membership_change(); }

@@ -4,10 +4,10 @@
 
 #include <algorithm>
 #include <numeric>
-#include <ranges>
 
 #include "base/overloaded.h"
 #include "base/probe.h"
+#include "storage/entry_digests.h"
 
 namespace quorate {
 
@@ -227,8 +227,12 @@ std::vector<LogSummary> LogStore::get_summaries(const Snapshot& available) const
 LogHistories LogStore::get_histories(std::size_t chosen_epoch_count) const {
   LogHistories histories(kSlotCount);
   for (const auto& [slot, log] : logs_) {
-    histories.at(slot) = log->get_entries().get_history().get_suffix(chosen_epoch_count);
-    histories.at(slot).is_lost = log->is_empty();
+    LogHistory& history = histories.at(slot);
+    history = log->get_entries().get_history().get_suffix(chosen_epoch_count);
+    history.is_lost = log->is_empty();
+    if (!history.lacks_epoch_id()) continue;
+    history.entry_digests = create_entry_digests(log->get_entries());
+    history.matching_nodes.assign(matching_nodes_.begin(), matching_nodes_.end());
   }
   return histories;
 }
@@ -237,9 +241,20 @@ std::vector<Slot> LogStore::find_conflicts(const LogHistories& histories) const 
   std::vector<Slot> slots;
   for (const auto& [slot, log] : logs_) {
     if (slot >= histories.size()) break;
-    if (log->get_entries().get_history().conflicts_with(histories[slot])) slots.push_back(slot);
+    if (log->get_entries().get_history().conflicts_with(histories[slot]) ||
+        compare_entry_digests(log->get_entries(), histories[slot]) == DigestMatch::kConflict) {
+      slots.push_back(slot);
+    }
   }
   return slots;
+}
+
+void LogStore::record_matching_entries(NodeId sender, const LogHistories& histories) {
+  for (const auto& [slot, log] : logs_) {
+    if (compare_entry_digests(log->get_entries(), histories.at(slot)) == DigestMatch::kSame) {
+      matching_nodes_.insert(sender);
+    }
+  }
 }
 
 bool LogStore::has_discarded_base(const ForcedRestart& restart) const {

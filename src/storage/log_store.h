@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "storage/cluster_progress.h"
 #include "storage/forced_restart.h"
@@ -54,8 +55,14 @@ class LogStore {
   // available determines LogSummary::last_closed_header.
   [[nodiscard]] std::vector<LogSummary> get_summaries(const Snapshot& available) const;
   [[nodiscard]] LogHistories get_histories(std::size_t chosen_epoch_count) const;
-  // Returns the logs that conflict with histories (E4).
+  // Returns the logs that conflict with histories (E4, E5).
   [[nodiscard]] std::vector<Slot> find_conflicts(const LogHistories& histories) const;
+  // Maintains LogHistory::matching_nodes.
+  void record_matching_entries(NodeId sender, const LogHistories& histories);
+  // See LogReplica::may_be_foreign.
+  [[nodiscard]] bool may_be_foreign(Slot slot) const {
+    return replicas_.contains(slot) && replicas_.at(slot).may_be_foreign();
+  }
   // Returns whether a log has dropped an entry that restart discards.
   [[nodiscard]] bool has_discarded_base(const ForcedRestart& restart) const;
 
@@ -124,6 +131,7 @@ class LogStore {
   // The logs of replicas_ and retired_logs_, whose slots are disjoint.
   std::map<Slot, DurableLog*> logs_;
   bool are_replicas_started_ = false;
+  std::set<NodeId> matching_nodes_;
   // How long a suspended WAL has waited for the peers.
   std::uint64_t suspended_ticks_ = 0;
   std::string reported_obstacles_;

@@ -104,18 +104,22 @@ void PageCopier::advance_sweep(const CopyPagesReply& reply) {
 }
 
 void PageCopier::handle(NodeId sender, const CopyPagesRequest& request) {
-  const SegmentId segment = get_segment(request.pages.first);
-  if (!inventory_.contains(segment)) return;
-  const auto make_reply = [request,
-                           held = database_.get_checkpoint().get_held(segment)](PageScan scan) {
+  if (!inventory_.contains(get_segment(request.pages.first))) return;
+  read_copied_pages(context_, database_, request, kTransferFactor * options_.transfer_bytes,
+                    [this, sender](Result<CopyPagesReply> reply) {
+                      if (reply) context_.send(sender, std::move(*reply));
+                    });
+}
+
+void read_copied_pages(const NodeContext& context, PageDatabase& database,
+                       const CopyPagesRequest& request, std::size_t byte_limit,
+                       Completion<CopyPagesReply> completion) {
+  const Snapshot held = database.get_checkpoint().get_held(get_segment(request.pages.first));
+  const auto make_reply = [request, held](PageScan scan) {
     return make_copy_reply(std::move(scan), request, held);
   };
-  const auto send_reply = [this, sender](Result<CopyPagesReply> reply) {
-    if (reply) context_.send(sender, std::move(*reply));
-  };
-  database_.scan_pages<CopyPagesReply>(
-      request.pages, kTransferFactor * options_.transfer_bytes, make_reply,
-      require_same_membership<CopyPagesReply>(context_, send_reply));
+  database.scan_pages<CopyPagesReply>(request.pages, byte_limit, make_reply,
+                                      require_same_membership(context, std::move(completion)));
 }
 
 }  // namespace quorate

@@ -7,6 +7,11 @@
 
 namespace quorate {
 
+// Computes the reply to request from about byte_limit bytes of pages.
+void read_copied_pages(const NodeContext& context, PageDatabase& database,
+                       const CopyPagesRequest& request, std::size_t byte_limit,
+                       Completion<CopyPagesReply> completion);
+
 // Fills the gaps of this node's segments by copying changed pages from their replicas (T2), and
 // serves the peers that copy pages.
 class PageCopier {

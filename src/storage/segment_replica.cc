@@ -33,7 +33,7 @@ SegmentReplica::SegmentReplica(NodeContext& context, const StorageOptions& optio
       copier_(context, options, database, inventory_, progress),
       repairer_(context, options, database, inventory_, progress),
       scrubber_(context, database, options.scrub_bytes),
-      origin_scanner_(database, context.get_history_guard()),
+      legacy_check_(context, database, progress, options.has_unverified_pages),
       reclaimer_(database, [this](SegmentId segment) { return is_obsolete(segment); }),
       retention_(context, options.silent_writer_timeout, options.checkpoint_interval),
       salvage_retention_(context, options.log_retention_bytes),
@@ -78,6 +78,7 @@ bool SegmentReplica::is_obsolete(SegmentId segment) const {
 
 std::vector<SegmentId> SegmentReplica::get_incomplete_segments() const {
   std::vector<SegmentId> segments = inventory_.get_segments();
+  if (!legacy_check_.is_passed()) return segments;
   std::erase_if(segments, [&](SegmentId segment) {
     return inventory_.is_complete(segment) && database_.get_checkpoint().is_complete(segment) &&
            !database_.get_damage().find_first({get_first_page(segment), get_last_page(segment)});
@@ -95,18 +96,17 @@ bool SegmentReplica::has_checkpointed_recovery() const {
 
 bool SegmentReplica::has_recovered() const {
   return has_checkpointed_recovery() && database_.is_open() && !database_.has_lost_keys() &&
-         database_.get_damage().get_range_count() == 0;
+         database_.get_damage().get_range_count() == 0 && legacy_check_.is_passed();
 }
 
 void SegmentReplica::repair_damage() {
   repairer_.tick();
-  origin_scanner_.start_step();
   if (pages_.get_write_start_time()) return;
   if (database_.get_checkpoint().segments == inventory_.get_segments()) {
     repairer_.forget_other_segments();
   }
   // The record of the lost keys is what makes the next process scan the origins again.
-  if (!origin_scanner_.is_covered_by_checkpoint()) return;
+  if (!get_checkpointed().includes(context_.get_history_guard().get_page_origins())) return;
   if (has_checkpointed_recovery()) database_.clear_quarantine();
 }
 
@@ -125,6 +125,7 @@ void SegmentReplica::tick() {
   fence_.try_pass(applied_);
   retention_.tick();
   votes_.get_claims().tick();
+  legacy_check_.tick();
   copier_.tick();
   repair_damage();
   pages_.checkpoint_if_due(
@@ -142,7 +143,7 @@ void SegmentReplica::tick() {
   if (is_gossip_tick()) context_.send(context_.get_placement().get_storage_nodes(), make_report());
   if (!context_.is_heartbeat_tick()) return;
   reclaimer_.start_step();
-  if (is_history_confirmed()) scrubber_.start_step();
+  if (are_pages_trusted()) scrubber_.start_step();
   salvage_retention_.update_ranges(get_applied());
   if (std::optional<RetainedSnapshots> retained = retention_.take_due_snapshots(get_applied())) {
     database_.set_retained_snapshots(salvage_retention_.add_ranges(std::move(*retained)));
@@ -172,6 +173,8 @@ CheckpointReport SegmentReplica::make_report() const {
       .archive_holds = progress_.get_archive_holds().create_reports(context_.get_time())};
   for (const SegmentId segment : get_incomplete_segments()) {
     report.incomplete_segments.push_back({segment, database_.get_checkpoint().get_held(segment)});
+    // No peer copies from a replica that holds nothing, or counts it for T1.
+    if (!legacy_check_.is_passed()) report.incomplete_segments.back().held = {};
   }
   return report;
 }
@@ -180,6 +183,7 @@ void SegmentReplica::handle_targets(const SyncTargets& targets) {
   quorum_expiry_tick_ = context_.get_tick_count() + kQuorumTimeoutTicks;
   fence_.record_targets(targets);
   retention_.record_targets(targets);
+  legacy_check_.record_targets(get_indexes(targets.positions));
   // Commit notices have had a whole round to deliver the previous targets.
   const SyncTargets overdue = std::exchange(previous_targets_, targets).value_or(targets);
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
@@ -298,7 +302,7 @@ void SegmentReplica::serve_waiting_reads() {
 }
 
 void SegmentReplica::serve_read(NodeId requester, const PageRequest& request) {
-  if (!inventory_.is_complete(get_segment(request.page)) || !is_history_confirmed() ||
+  if (!inventory_.is_complete(get_segment(request.page)) || !are_pages_trusted() ||
       running_read_count_ == kMaxReadCount) {
     context_.send(requester, PageReply{.nonce = request.nonce});
     return;

@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "protocol/log_fetcher.h"
-#include "storage/origin_scanner.h"
+#include "storage/legacy_page_check.h"
 #include "storage/page_copier.h"
 #include "storage/page_repairer.h"
 #include "storage/page_scrubber.h"
@@ -24,7 +24,10 @@ class SegmentReplica final : private LogConsumer {
                  const ClusterProgress& progress);
 
   [[nodiscard]] bool is_voting() const { return fence_.is_passed() && !pages_.is_full(); }
-  [[nodiscard]] bool is_serving_pages() const { return is_voting() && !is_missing_pages(); }
+  [[nodiscard]] bool is_serving_pages() const {
+    return is_voting() && !is_missing_pages() && legacy_check_.is_passed();
+  }
+  [[nodiscard]] const LegacyPageCheck& get_legacy_check() const { return legacy_check_; }
 
   // Returns whether four replicas of every log have recently answered a sync_logs round.
   [[nodiscard]] bool has_quorum() const { return context_.get_tick_count() < quorum_expiry_tick_; }
@@ -69,7 +72,8 @@ class SegmentReplica final : private LogConsumer {
   void handle(NodeId sender, const CopyPagesRequest& request) {
     if (is_history_confirmed()) copier_.handle(sender, request);
   }
-  void handle(NodeId /*sender*/, CopyPagesReply reply) {
+  void handle(NodeId sender, CopyPagesReply reply) {
+    legacy_check_.handle(sender, reply);
     copier_.handle(reply);
     repairer_.handle(reply);
   }
@@ -96,6 +100,9 @@ class SegmentReplica final : private LogConsumer {
 
   // Returns whether a sync_logs round has shown that the page store has the logs' history (E4).
   [[nodiscard]] bool is_history_confirmed() const { return previous_targets_.has_value(); }
+  [[nodiscard]] bool are_pages_trusted() const {
+    return is_history_confirmed() && legacy_check_.is_passed();
+  }
   void handle_targets(const SyncTargets& targets);
   void apply_attempt(Slot slot, LogPosition position, const AttemptRecords& attempt);
   void advance(Slot slot, const LogProgress& progress);
@@ -125,7 +132,7 @@ class SegmentReplica final : private LogConsumer {
   PageCopier copier_;
   PageRepairer repairer_;
   PageScrubber scrubber_;
-  OriginScanner origin_scanner_;
+  LegacyPageCheck legacy_check_;
   SegmentReclaimer reclaimer_;
   SnapshotRetention retention_;
   SalvageRetention salvage_retention_;

@@ -63,10 +63,37 @@ void StorageNode::start_segments() {
     start_page_rollback();
     return;
   }
-  const LogPositions checkpointed = get_positions(database_.get_checkpoint().logs);
-  context_.get_history_guard().check_page_store(checkpointed);
-  logs_.start_replicas(checkpointed);
+  HistoryGuard& guard = context_.get_history_guard();
+  if (database_.has_lost_checkpoint() && !origin_scanner_) {
+    origin_scanner_.emplace(context_.get_loop(), database_, guard, [this] { start_segments(); });
+  }
+  if (origin_scanner_ && !origin_scanner_->is_finished()) return;
+  guard.check_page_store(get_positions(database_.get_checkpoint().logs));
+  logs_.start_replicas(get_page_store_positions());
   segments_.emplace(context_, options_, database_, progress_);
+}
+
+LogPositions StorageNode::get_page_store_positions() const {
+  LogPositions positions = get_positions(database_.get_checkpoint().logs);
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    const LogIndex origin = context_.get_history_guard().get_page_origins()[slot];
+    const CommitLog* const log = logs_.find_entries(slot);
+    // An origin has no epoch, but it has at least that of an earlier chosen entry.
+    if (log == nullptr || log->get_chosen().index >= origin) continue;
+    positions.at(slot) = std::max(positions.at(slot), {log->get_chosen().epoch, origin});
+  }
+  return positions;
+}
+
+LogHistories StorageNode::get_log_histories(std::size_t chosen_epoch_count) const {
+  LogHistories histories = logs_.get_histories(chosen_epoch_count);
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    // E5: in format version 1, the WAL itself does not show that it was truncated.
+    const CommitLog* const log = logs_.find_entries(slot);
+    histories[slot].is_lost |=
+        log != nullptr && log->get_last() < database_.get_checkpoint().logs.at(slot).position;
+  }
+  return histories;
 }
 
 void StorageNode::tick() {
@@ -104,6 +131,7 @@ StorageStatus StorageNode::get_status() const {
                        .page_store_error = database_.get_open_error(),
                        .is_wal_lost = is_wal_lost(),
                        .is_rolling_back = is_rolling_back_,
+                       .is_scanning_origins = origin_scanner_ && !origin_scanner_->is_finished(),
                        .halt = context_.get_history_guard().get_halt()};
   if (segments_) {
     status.are_logs_active = logs_.is_active();
@@ -114,6 +142,7 @@ StorageStatus StorageNode::get_status() const {
     status.is_serving_pages = segments_->is_serving_pages();
     status.is_disk_stalled |= is_stalled(segments_->get_pages().get_write_start_time());
     status.restart_obstacles = logs_.get_restart_obstacles();
+    status.nodes_with_other_pages = segments_->get_legacy_check().get_conflicting_nodes();
     status.held_attempt_bytes = segments_->get_held_bytes();
     status.applied = segments_->get_applied();
     status.incomplete_segments = segments_->get_incomplete_segments();

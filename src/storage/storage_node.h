@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "storage/log_store.h"
+#include "storage/origin_scanner.h"
 #include "storage/page_rollback.h"
 #include "storage/segment_replica.h"
 #include "storage/writer_clocks.h"
@@ -34,6 +35,10 @@ struct StorageStatus {
   bool is_wal_lost = false;
   // See PageRollback.
   bool is_rolling_back = false;
+  // See OriginScanner.
+  bool is_scanning_origins = false;
+  // See LegacyPageCheck::get_conflicting_nodes.
+  NodeSet nodes_with_other_pages;
   // Every log replica has completed its restart.
   bool are_logs_active = false;
   RestartObstacles restart_obstacles;
@@ -64,6 +69,11 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
   [[nodiscard]] const LogStore& get_logs() const { return logs_; }
   [[nodiscard]] PageDatabase& get_database() { return database_; }
 
+  // Returns false until the page store has started, and passed any LegacyPageCheck.
+  [[nodiscard]] bool are_pages_verified() const {
+    return segments_ && segments_->get_legacy_check().is_passed();
+  }
+
   [[nodiscard]] StorageStatus get_status() const;
   [[nodiscard]] const Placement& get_placement() const { return context_.get_placement(); }
   [[nodiscard]] const HistoryGuard& get_history_guard() const {
@@ -83,8 +93,9 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
   void handle_disconnect(NodeId peer) override;
   void handle_long_transfer(NodeId peer) override { logs_.handle_long_transfer(peer); }
   [[nodiscard]] std::optional<LogPositions> get_stored_positions() const override;
-  [[nodiscard]] LogHistories get_log_histories(std::size_t chosen_epoch_count) const override {
-    return logs_.get_histories(chosen_epoch_count);
+  [[nodiscard]] LogHistories get_log_histories(std::size_t chosen_epoch_count) const override;
+  void record_matching_entries(NodeId sender, const LogHistories& histories) override {
+    logs_.record_matching_entries(sender, histories);
   }
   [[nodiscard]] bool has_conflict(const LogHistories& histories) const override {
     return !logs_.find_conflicts(histories).empty();
@@ -97,6 +108,8 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
   void start_page_rollback();
   void handle_membership_change();
   void start_segments();
+  // Returns a lower bound of the last entry of each log that the page store reflects.
+  [[nodiscard]] LogPositions get_page_store_positions() const;
   void tick();
   [[nodiscard]] bool is_wal_lost() const;
   [[nodiscard]] bool is_stalled(std::optional<MonotonicTime> write_start_time) const;
@@ -119,7 +132,9 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
   FreeSpace free_space_ = FreeSpace::kAmple;
   std::optional<PageRollback> rollback_;
   bool is_rolling_back_ = false;
-  // Absent until database_ has opened, there is a membership, and any rollback has finished.
+  std::optional<OriginScanner> origin_scanner_;
+  // Absent until database_ has opened, there is a membership, and any rollback and origin scan have
+  // finished.
   std::optional<SegmentReplica> segments_;
 };
 

@@ -10,6 +10,9 @@ struct StorageOptions {
   // Set only at the first start of a new volume. Otherwise an empty disk is taken to be wiped.
   bool creates_volume = false;
 
+  // An earlier release wrote the disk, whose pages have not passed a LegacyPageCheck yet.
+  bool has_unverified_pages = false;
+
   // The WAL moves to another file after this many bytes.
   std::size_t wal_file_bytes = std::size_t{16} << 20U;
 

@@ -94,21 +94,49 @@ TEST_F(ExcessLossTest, OneCheckpointAheadOfEveryWalPreventsTheRestart) {
   EXPECT_EQ(read_number(kWriterB, kX), 4);
 }
 
-TEST_F(ExcessLossTest, PagesShowTheLossWhenTheCheckpointIsDamaged) {
-  const NodeId witness = get_storage_id(5);
-  DeviceImages old_images = commit_after_copying_disks(5);
-  crash(get_cluster().get_all_nodes());
-  DeviceImage& image = old_images.at(witness);
-  image.store_entries = get_cluster().get_device(witness).image.store_entries;
-  lose_checkpoint(image);
-  restore_images(old_images);
+class DamagedWitnessTest : public ExcessLossTest {
+ protected:
+  static constexpr NodeId kWitness = get_storage_id(5);
 
-  // The witness writes a new checkpoint after the first start, which must not hide the evidence.
-  for (int start_count = 0; start_count < 2; ++start_count) {
+  // Rolls back everything except the pages of kWitness, which loses its checkpoint.
+  void roll_back_disks() {
+    DeviceImages old_images = commit_after_copying_disks(5);
+    crash(get_cluster().get_all_nodes());
+    DeviceImage& image = old_images.at(kWitness);
+    image.store_entries = get_cluster().get_device(kWitness).image.store_entries;
+    lose_checkpoint(image);
+    restore_images(old_images);
+  }
+
+  void restart_storage_and_writer() {
     restart(get_storage());
     run_for(2s);
     restart({kWriterB});
     run_for(2s);
+  }
+};
+
+TEST_F(DamagedWitnessTest, PagesShowTheLossWhenTheCheckpointIsDamaged) {
+  roll_back_disks();
+
+  // The witness writes a new checkpoint after the first start, which must not hide the evidence.
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    restart_storage_and_writer();
+    expect_refusal();
+    for (const NodeId node : get_storage()) {
+      EXPECT_FALSE(get_storage_status(node).are_logs_active);
+      EXPECT_EQ(get_obstacles(node).lost_entry.value_or(AppliedEntry()).witness, kWitness);
+    }
+  }
+}
+
+// Without a WAL, the witness does not know the epoch of the lost entries, so only E2 applies.
+TEST_F(DamagedWitnessTest, PagesWithoutAWalHaltTheCluster) {
+  roll_back_disks();
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    crash({kWitness});
+    get_cluster().get_device(kWitness).image.files.clear();
+    restart_storage_and_writer();
     expect_halt();
   }
 }

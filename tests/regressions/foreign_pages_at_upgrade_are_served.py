@@ -1,8 +1,6 @@
 """At the first start after an upgrade, a node accepts the `pages/` of another cluster.
 
 The subdirectories of an earlier release have no owner. --control deletes `pages/` instead.
-
-Depends on timing.
 """
 import argparse
 import shutil
