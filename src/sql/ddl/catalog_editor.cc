@@ -197,7 +197,7 @@ Result<void> CatalogEditor::write_object(ObjectId id, std::shared_ptr<const Cata
   TRY(record_catalog_change(transaction, header_.change_count, id));
   transaction.mark_schema_change(kCatalogTree);
   if (const auto* old_table = get_catalog().find_object<TableSchema>(id)) {
-    transaction.mark_schema_change(old_table->get_clustered_index().tree);
+    mark_table_change(transaction, *old_table);
     context_->used_trees.record_alteration(id);
   }
   if (get_catalog().find_object<ViewSchema>(id) != nullptr) TRY(lock_view_guard(transaction, id));
@@ -207,6 +207,13 @@ Result<void> CatalogEditor::write_object(ObjectId id, std::shared_ptr<const Cata
   catalogs_.push_back(std::move(catalog));
   context_->catalog = catalogs_.back().get();
   return {};
+}
+
+void mark_table_change(Transaction& transaction, const TableSchema& table) {
+  for (const IndexSchema& index : table.indexes) {
+    // No query reads an incomplete index, and the mark would restart its online build.
+    if (index.is_readable) transaction.mark_schema_change(index.tree);
+  }
 }
 
 std::string_view get_kind_name(ast::ObjectKind kind) {

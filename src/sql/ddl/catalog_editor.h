@@ -99,6 +99,9 @@ class CatalogEditor {
   DdlResult result_;
 };
 
+// Calls Transaction::mark_schema_change for each tree through which a query can read table.
+void mark_table_change(Transaction& transaction, const TableSchema& table);
+
 // Returns "table", "index", "view" or "sequence".
 [[nodiscard]] std::string_view get_kind_name(ast::ObjectKind kind);
 

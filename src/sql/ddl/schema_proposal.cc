@@ -214,6 +214,13 @@ class Proposer {
     });
   }
 
+  // An element of tables_ can lack the committed secondary indexes.
+  void mark_listed_table(Transaction& transaction, const TableSchema& table) const {
+    transaction.mark_schema_change(table.get_clustered_index().tree);
+    if (const auto* old_table = old_catalog_.find_object<TableSchema>(table.id))
+      mark_table_change(transaction, *old_table);
+  }
+
   void add_committed_table(const TableSchema& old_table) {
     committed_tables_.try_emplace(old_table.id, describe_unchanged_table(old_table));
   }
@@ -322,7 +329,7 @@ class Proposer {
     }
     for (const auto& entry : tables_) {
       TableSchema table = entry.second;
-      transaction.mark_schema_change(table.get_clustered_index().tree);
+      mark_listed_table(transaction, table);
       // Writers already enforce a key that is only NOT VALID, with its actions.
       std::erase_if(table.foreign_keys, [&](const ForeignKey& key) {
         return find_equivalent_key(old_catalog_, *catalog_, {&table, &key}) != nullptr;
@@ -364,7 +371,7 @@ class Proposer {
     }
     // Otherwise the publication, as a schema change of these trees, could abort the transaction.
     for (const auto& [id, table] : tables_) {
-      transaction_.mark_schema_change(table.get_clustered_index().tree);
+      mark_listed_table(transaction_, table);
     }
     if (locks_guard_) TRY(transaction_.contains(kDropGuardTree, "", ReadMode::kExclusive));
     return {};

@@ -96,6 +96,18 @@ TEST_F(DroppedTreeTest, SerializableWriteFollowsAReplacedView) {
   EXPECT_THAT(peer_.select_rows("TABLE archive"), has_responses("1|7"));
 }
 
+TEST_F(DroppedTreeTest, SerializableIndexReadFollowsATableSwap) {
+  session_.run_statements("CREATE TABLE spare AS SELECT 1 AS id, 7 AS code");
+  peer_.run_statements("SET default_transaction_isolation = serializable");
+  EXPECT_THAT(
+      run_during_lag(
+          "ALTER TABLE parcel RENAME TO old; ALTER TABLE spare RENAME TO parcel; DELETE FROM "
+          "archive",
+          "SELECT",
+          "INSERT INTO archive SELECT 1, 7 WHERE NOT EXISTS (SELECT FROM parcel WHERE code = 7)"),
+      has_responses("INSERT 0 0"));
+}
+
 TEST_F(DroppedTreeTest, OpenSerializableBlockLosesOnlyToAChangeOfItsView) {
   session_.run_statements("CREATE VIEW rate AS SELECT 1 AS code; CREATE VIEW offer AS TABLE rate");
   for (const auto& [name, response] : {std::pair("offer", "COMMIT"), {"rate", "ERROR 40001"}}) {
