@@ -1,4 +1,4 @@
-# A retry that uses a table before its advisory lock never commits (partly fixed)
+# A retry that uses a table before its advisory lock never commits
 
 ## Found by
 
@@ -18,8 +18,11 @@ The lock's holder waits for the reserved page, and the retry for the lock, until
 Under `READ COMMITTED`, before the first write, the retry releases its pages for the wait and reserves them
 again before its next snapshot.
 
-It remains open once the snapshot is fixed: the holder then changes the row after the snapshot, whatever the
-reservation does. PostgreSQL fails that too under `REPEATABLE READ`. Taking the loser's locks before the
+A retry with a fixed snapshot does the same, but only if it has to wait and has not yet used the page that it
+lost. Its next statement reserves the pages, and moves to a current snapshot
+[as `SKIP LOCKED` does](new-later-skip-locked-fails.md). A `SERIALIZABLE`, large or schema-changing transaction cannot move.
+
+Moving after every advisory lock was rejected, because each move checks all earlier reads. Taking the loser's locks before the
 retry's snapshot was rejected and not built: a transaction that is no retry would hold locks that it never
 requested, and could deadlock.
 
@@ -29,5 +32,5 @@ None.
 
 ## Test
 
-`tests/regressions/late_advisory_lock_outlasts_reservation.py`.
-`tests/known_issues/advisory_lock_after_write_starves_retry.py` shows what remains.
+`tests/regressions/late_advisory_lock_outlasts_reservation.py` and
+`tests/regressions/advisory_lock_after_write_starves_retry.py`

@@ -19,13 +19,12 @@ The commit checks the search if a rival may have passed an earlier lock (`txn/pr
 covers a referenced key, its table has ever been read `FOR SHARE`, or replay ignores a change of its leaf.
 
 Checking every search after a write was rejected. It brings back the [endless retries](new-later-skip-locked-fails.md).
-For the same reason, a claimed job does not protect a later search of its own table.
 
 The first fix omitted shared and named locks under replay, which report `snapshot-fixes` showed.
 
 ## Cost
 
-Such a transaction gets `40001` if any row of the searched range is added or changed, other than one that it
+Such a transaction gets `40001` if a row that [may match](new-protected-search-loses-to-unrelated-row.md) is added or changed, other than one that it
 tried to lock. `FOR SHARE` reads one more entry per row, and the first one of a table writes it.
 
 ## Test

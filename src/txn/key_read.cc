@@ -35,9 +35,11 @@ Result<std::optional<std::string>> KeyRead::find_missed_key(ReadView& view, Read
                                                             const TreeKeySet& exempt_keys) const {
   KeyRead remainder{.tree = tree, .kind = kind, .range = range};
   while (auto key = TRY(remainder.find_changed_key(view, later_view, transaction))) {
-    if (!exempt_keys.contains({tree, *key}) &&
-        TRY(find_position(later_view, tree, *key)).has_key(*key))
-      return key;
+    if (!exempt_keys.contains({tree, *key})) {
+      const PageRef leaf = TRY(find_position(later_view, tree, *key)).page.image;
+      const std::optional<std::string_view> value = find_value(*leaf, *key);
+      if (value && (!filter || (*filter)(*key, *value))) return key;
+    }
     if (kind != Kind::kRange) break;
     remainder.range.begin = get_next_key(*key);
   }

@@ -39,6 +39,8 @@ struct KeyRead {
   KeyRange range;
   // The leaves that were searched. While they are unchanged, no entries have to be compared.
   absl::InlinedVector<PageRead, 1> leaves;
+  // Of a kSkipping scan, or null.
+  std::shared_ptr<const SearchFilter> filter;
 
   [[nodiscard]] bool is_untracked_key() const {
     return mode == ReadMode::kUntracked && kind != Kind::kRange;
@@ -51,7 +53,8 @@ struct KeyRead {
   Result<std::optional<std::string>> find_changed_key(ReadView& view, ReadView& later_view,
                                                       Transaction& transaction) const;
 
-  // Returns such a key that later_view has an entry for, other than exempt_keys.
+  // Returns such a key that later_view has an entry for, other than exempt_keys and those that
+  // filter rejects.
   Result<std::optional<std::string>> find_missed_key(ReadView& view, ReadView& later_view,
                                                      Transaction& transaction,
                                                      const TreeKeySet& exempt_keys) const;

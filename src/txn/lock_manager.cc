@@ -99,6 +99,7 @@ Result<bool> LockManager::request_lock(TransactionRunner& runner, LockRequest& r
     retry_in_background([this] { return erase_expired_requests(); });
   }
   if (state == RequestState::kGranted) return true;
+  if (options.before_wait) (*options.before_wait)();
   Result<void> grant = wait_for_grant(runner, request, options);
   if (!grant) release_locks({request});
   TRY(std::move(grant));

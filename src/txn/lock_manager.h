@@ -25,6 +25,8 @@ struct LockOptions {
   Duration deadlock_timeout{};
   // If set, a wait sleeps on it, so that the caller can make it notice an interrupt at once.
   PollTimer* poll_timer = nullptr;
+  // Called once the request is stored, if it has to wait.
+  std::optional<absl::FunctionRef<void()>> before_wait;
   // If it returns false, in the transaction that would store the request, the request is refused.
   std::optional<absl::FunctionRef<Result<bool>(Transaction&)>> precondition;
 };

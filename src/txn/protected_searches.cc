@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "btree/search.h"
 #include "txn/key_markers.h"
 
 namespace quorate {
@@ -24,6 +25,71 @@ std::set<std::string_view> list_referenced_rows(const RowBuffer& writes) {
   return row_keys;
 }
 
+// Decides whether a commit in target may have needed a row lock of transaction. Neither a foreign
+// key check nor FOR SHARE has to change the leaf, and replay ignores such a change.
+class LockRivalCheck {
+ public:
+  LockRivalCheck(RowTransaction& transaction, PageTransaction& target, ReadMode mode)
+      : transaction_(transaction),
+        target_(target),
+        mode_(mode),
+        referenced_rows_(list_referenced_rows(transaction.get_writes())) {}
+
+  Result<bool> may_have_rival(const KeyRead& lock) {
+    return ignores_leaf_change(lock) || locks_referenced_key(lock) ||
+           TRY(may_have_shared_locker(lock));
+  }
+
+  // A closer look at a named lock. Without it, a steady producer would fail each worker that claims
+  // several jobs.
+  Result<bool> may_have_rival_of_claim(const KeyRead& lock) {
+    const RowTransaction::IsolatedKey& claim = transaction_.get_isolated_key(lock);
+    if (ignores_leaf_change(lock)) {
+      const auto [leaf, index] =
+          TRY(find_position(target_.get_view(), lock.tree, lock.range.begin));
+      if (!claim.watch->is_unused_until({leaf.id, leaf.version, index}, lock.mode)) return true;
+    }
+    if (TRY(may_have_shared_locker(lock))) return true;
+    // A deletion validates its own search for children.
+    const RowBuffer::Write* const write =
+        transaction_.get_writes().find_write(lock.tree, lock.range.begin);
+    if (!locks_referenced_key(lock) || (write != nullptr && !write->value)) return false;
+    if (!claim.child_ranges || target_.get_schema_version() != transaction_.get_schema_version())
+      return true;
+    for (const auto& [tree, range] : *claim.child_ranges) {
+      const KeyRead children{
+          .tree = tree, .kind = KeyRead::Kind::kRange, .mode = mode_, .range = range};
+      if (TRY(children.find_changed_key(transaction_.get_pages().get_view(), target_.get_view(),
+                                        target_)))
+        return true;
+      TRY(children.repeat_in(target_));
+    }
+    return false;
+  }
+
+ private:
+  bool ignores_leaf_change(const KeyRead& lock) {
+    return transaction_.get_options().is_replayed && !lock.has_same_leaves(target_.get_view());
+  }
+
+  [[nodiscard]] bool locks_referenced_key(const KeyRead& lock) const {
+    return lock.mode == ReadMode::kExclusive &&
+           (changes_marker(transaction_.get_writes(), lock.tree, lock.range.begin) ||
+            referenced_rows_.contains(lock.range.begin));
+  }
+
+  Result<bool> may_have_shared_locker(const KeyRead& lock) {
+    if (lock.mode != ReadMode::kExclusive) return false;
+    const TreeKey marker = locate_shared_lock_marker(lock.tree);
+    return target_.contains(marker.tree, marker.key, mode_);
+  }
+
+  RowTransaction& transaction_;
+  PageTransaction& target_;
+  ReadMode mode_;
+  std::set<std::string_view> referenced_rows_;
+};
+
 }  // namespace
 
 Result<std::vector<const KeyRead*>> list_protected_searches(RowTransaction& transaction,
@@ -39,27 +105,16 @@ Result<std::vector<const KeyRead*>> list_protected_searches(RowTransaction& tran
   }
   if (last_search == nullptr) return searches;
 
-  const RowBuffer& writes = transaction.get_writes();
-  const std::set<std::string_view> referenced_rows = list_referenced_rows(writes);
-  // Neither a foreign key check nor FOR SHARE changes the leaf, and replay ignores such a change.
-  const auto may_be_passed = [&](const KeyRead& lock) -> Result<bool> {
-    if (transaction.get_options().is_replayed && !lock.has_same_leaves(target.get_view()))
-      return true;
-    if (lock.mode != ReadMode::kExclusive) return false;
-    if (changes_marker(writes, lock.tree, lock.range.begin) ||
-        referenced_rows.contains(lock.range.begin)) {
-      return true;
-    }
-    const TreeKey marker = locate_shared_lock_marker(lock.tree);
-    return target.contains(marker.tree, marker.key, mode);
-  };
-  // For each tree with such locks, whether one is a plain lock. The jobs that a worker has claimed
-  // do not protect its further searches of their queue.
+  LockRivalCheck check(transaction, target, mode);
+  // For each tree with locks that may have a rival, whether they protect the searches of that tree
+  // too.
   std::map<TreeId, bool> passed_trees;
   for (const KeyRead& read : transaction.get_reads()) {
     if (read.on_leaf_conflict != KeyRead::LeafConflict::kIgnore &&
-        read.kind == KeyRead::Kind::kValue && TRY(may_be_passed(read))) {
-      passed_trees[read.tree] |= read.on_leaf_conflict != KeyRead::LeafConflict::kIsolate;
+        read.kind == KeyRead::Kind::kValue && TRY(check.may_have_rival(read))) {
+      bool& protects_tree = passed_trees[read.tree];
+      protects_tree = protects_tree || read.on_leaf_conflict != KeyRead::LeafConflict::kIsolate ||
+                      TRY(check.may_have_rival_of_claim(read));
     }
     const auto protects_read = [&](const auto& passed) {
       return passed.second || !searched_trees.contains({read.statement_number, passed.first});

@@ -142,7 +142,7 @@ Result<void> RowPlacer::check_searches(PageTransaction& target, bool checks_all)
     if (!search->has_same_leaves(new_view)) {
       if (const auto key = TRY(search->find_missed_key(view_, new_view, target, untracked_keys))) {
         return record_conflict(search->tree,
-                               TRY(find_position(new_view, search->tree, *key)).page.id);
+                               TRY(find_position(new_view, search->tree, *key)).page.id, search);
       }
     }
     if (repeats_reads_) TRY(search->validate_in(target));
@@ -206,9 +206,9 @@ void RowPlacer::record_reads(Rebaser& rebaser) const {
 bool RowPlacer::has_unchecked_leaf(ReadView& new_view) const {
   const bool is_replayed = transaction_.get_options().is_replayed;
   return std::ranges::any_of(transaction_.get_reads(), [&](const KeyRead& read) {
-    return (is_replayed
-                ? read.on_leaf_conflict != kIgnore
-                : read.on_leaf_conflict == kIsolate && transaction_.has_earlier_use(read)) &&
+    return (is_replayed ? read.on_leaf_conflict != kIgnore
+                        : read.on_leaf_conflict == kIsolate &&
+                              transaction_.get_isolated_key(read).has_earlier_use) &&
            !read.has_same_leaves(new_view);
   });
 }
@@ -243,14 +243,14 @@ Result<void> RowPlacer::check_watch(const KeyRead& read, PageTransaction& target
   ReadView& new_view = target.get_view();
   if (read.has_same_leaves(new_view)) return {};
   const auto [leaf, index] = TRY(find_position(new_view, read.tree, read.range.begin));
-  const EntryUse max_use =
-      read.mode == ReadMode::kExclusive ? EntryUse::kNone : EntryUse::kSharedLock;
-  if (transaction_.get_watch(read).is_unused_until({leaf.id, leaf.version, index}, max_use))
+  if (transaction_.get_isolated_key(read).watch->is_unused_until({leaf.id, leaf.version, index},
+                                                                 read.mode)) {
     return {};
+  }
   // A speculation has no redo.
   if (new_view.is_speculative()) return new_view.request_restart();
   PROBE("txn.watched_row_used");
-  return record_conflict(read.tree, leaf.id);
+  return record_conflict(read.tree, leaf.id, &read);
 }
 
 // A connection's generated keys ascend, so its next ones find the new leaf too.
@@ -309,10 +309,11 @@ Result<std::optional<std::string>> RowPlacer::find_changed_key(const KeyRead& re
   return read.find_changed_key(view_, new_view, target);
 }
 
-Failure RowPlacer::record_conflict(TreeId tree, PageId page) {
+Failure RowPlacer::record_conflict(TreeId tree, PageId page, const KeyRead* queue_read) {
   const MonitorScope lock = writer_.acquire_lock();
   conflict_ = {{.page = page, .conflicting_slot = writer_.get_reader().find_last_writer(page)},
-               tree};
+               tree,
+               queue_read};
   return make_conflict_error("a concurrent update");
 }
 
@@ -340,8 +341,16 @@ WriteSet RowPlacer::list_checked_leaves() const {
   const bool has_lost_key_check = std::ranges::any_of(
       transaction_.get_reads(),
       [&](const KeyRead& read) { return read.tree == conflict_->tree && is_key_check(read); });
+  // The same applies to the leaves that the workers of a queue share.
+  const auto is_like_lost_read = [lost = conflict_->queue_read](const KeyRead& read) {
+    return lost != nullptr &&
+           (lost->mode == ReadMode::kSkipping ? read.statement_number != 0
+                                              : read.on_leaf_conflict == kIsolate);
+  };
   for (const KeyRead& read : transaction_.get_reads()) {
-    if (!is_checked(read) && !(has_lost_key_check && is_key_check(read))) continue;
+    if (!is_checked(read) && !(has_lost_key_check && is_key_check(read)) &&
+        !is_like_lost_read(read))
+      continue;
     for (const PageRead& leaf : read.leaves) {
       accesses[leaf.page] = {.page = leaf.page,
                              .tree = read.tree,

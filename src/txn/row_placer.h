@@ -11,6 +11,8 @@ class RowPlacer {
   struct Conflict {
     AbortReason reason;
     TreeId tree = PageId::kNone;
+    // The read that has lost, if it is a search or a row with a named lock.
+    const KeyRead* queue_read = nullptr;
   };
 
   RowPlacer(TransactionServices& services, RowTransaction& transaction)
@@ -63,7 +65,7 @@ class RowPlacer {
   Result<void> check_keys(const KeyRead& read, PageTransaction& target);
   Result<void> confirm_plain_reads(PageTransaction& target);
   Result<std::optional<std::string>> find_changed_key(const KeyRead& read, PageTransaction& target);
-  Failure record_conflict(TreeId tree, PageId page);
+  Failure record_conflict(TreeId tree, PageId page, const KeyRead* queue_read = nullptr);
   Failure record_conflict(AbortCause cause);
 
   TransactionServices& services_;

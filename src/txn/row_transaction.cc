@@ -58,7 +58,7 @@ Result<void> RowTransaction::renew_snapshot() {
   return {};
 }
 
-Result<void> RowTransaction::begin_statement(StatementKind kind) {
+Result<void> RowTransaction::finish_statement() {
   if (statement_point_) {
     TRY(confirm_skipping_reads());
     if (is_stale_) return make_stale_error();
@@ -73,8 +73,14 @@ Result<void> RowTransaction::begin_statement(StatementKind kind) {
     }
   }
   first_read_of_statement_ = reads_.get_next_number();
+  return {};
+}
+
+Result<void> RowTransaction::begin_statement(StatementKind kind) {
+  // A client that got an error for a granted lock would never unlock. Its next statement can fail.
+  if (kind != StatementKind::kAdvisoryLock) TRY(finish_statement());
   if (++statement_count_ == 2 && !options_.is_serializable) {
-    first_read_of_second_statement_ = first_read_of_statement_;
+    first_read_of_second_statement_ = reads_.get_next_number();
   }
   // The sync point may include commits that were sent after the client had its first rows.
   if (!options_.is_read_committed && (statement_count_ > 1 || kind == StatementKind::kRead)) {
@@ -90,10 +96,7 @@ Result<void> RowTransaction::begin_statement(StatementKind kind) {
 // the new snapshot complete that comparison (W11).
 Result<bool> RowTransaction::advance_snapshot(bool may_move) {
   if (!follows_lock_) return true;
-  if (!may_move || !is_buffering_ || options_.is_serializable || has_barrier_ ||
-      !altered_trees_.empty()) {
-    return false;
-  }
+  if (!may_move || !can_advance_snapshot()) return false;
   const MonitorScope lock = services_.writer.acquire_lock();
   TRY(confirm_reads(0));
   TRY(fiber_.synchronize());
@@ -169,7 +172,7 @@ Result<bool> RowTransaction::isolate_key(TreeId tree, std::string_view key,
   }
   isolated_keys_.try_emplace({tree, std::string(key)},
                              IsolatedKey{isolated_keys_.size(), reads_.get_next_number(), watch,
-                                         use > EntryUse::kSharedLock});
+                                         use > EntryUse::kSharedLock, std::nullopt});
   return true;
 }
 
@@ -327,6 +330,7 @@ std::unique_ptr<Cursor> RowTransaction::scan(TreeId tree, KeyRange range, ScanDi
   request_statement_point(mode);
   KeyRead read = make_read(tree, KeyRead::Kind::kRange, mode);
   read.range = std::move(range);
+  read.filter = search_filter_;
   return reads_.log_cursor(std::move(cursor), std::move(read), direction);
 }
 

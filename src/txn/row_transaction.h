@@ -17,12 +17,27 @@ namespace quorate {
 // pages instead, and commits only if those are unchanged.
 class RowTransaction final : public Transaction {
  public:
+  struct IsolatedKey {
+    std::size_t earlier_key_count = 0;
+    // The watch does not cover the reads before this one.
+    std::uint64_t first_read_number = 0;
+    std::shared_ptr<const RowWatch> watch;
+    // Another transaction may have written or exclusively locked the row between the snapshot and
+    // the start of watch.
+    bool has_earlier_use = false;
+    // Absent without set_child_ranges.
+    std::optional<std::vector<TreeRange>> child_ranges;
+  };
+
   // Requires an available writer. options is as for PageTransaction.
   RowTransaction(TransactionServices& services, ClientFiber& fiber,
                  const TransactionOptions& options);
 
   Result<void> begin_statement(StatementKind kind) override;
   Result<bool> advance_snapshot(bool may_move) override;
+  [[nodiscard]] bool can_advance_snapshot() const {
+    return is_buffering_ && !options_.is_serializable && !has_barrier_ && altered_trees_.empty();
+  }
   std::unique_ptr<Transaction> copy_snapshot() override;
   Result<void> confirm_statement() override;
   // Also fails if an earlier statement has read stale data.
@@ -35,6 +50,9 @@ class RowTransaction final : public Transaction {
   Result<bool> contains(TreeId tree, std::string_view key, ReadMode mode) override;
   std::unique_ptr<Cursor> scan(TreeId tree, KeyRange range, ScanDirection direction,
                                ReadMode mode) override;
+  void set_search_filter(const std::shared_ptr<const SearchFilter>& filter) override {
+    search_filter_ = filter;
+  }
   Result<void> prefetch_keys(TreeId tree, std::span<const std::string_view> keys) override {
     return pages_->prefetch_keys(tree, keys);
   }
@@ -53,6 +71,10 @@ class RowTransaction final : public Transaction {
                            const std::shared_ptr<const RowWatch>& watch) override;
   Result<void> record_shared_lock(TreeId tree, std::uint32_t relation_id,
                                   std::string_view key) override;
+  void set_child_ranges(TreeId tree, std::string_view key,
+                        const std::vector<TreeRange>& ranges) override {
+    isolated_keys_.at({tree, std::string(key)}).child_ranges = ranges;
+  }
   void enforce_leaf_conflicts() override { options_.is_replayed = false; }
   Result<bool> may_have_written(TreeId tree, std::string_view key) override;
   [[nodiscard]] std::optional<std::size_t> get_write_count() const override {
@@ -99,13 +121,8 @@ class RowTransaction final : public Transaction {
   [[nodiscard]] bool has_barrier() const { return has_barrier_; }
   [[nodiscard]] const RowBuffer& get_writes() const { return writes_; }
   // Requires a read with kIsolate.
-  [[nodiscard]] const RowWatch& get_watch(const KeyRead& read) const {
-    return *isolated_keys_.at({read.tree, read.range.begin}).watch;
-  }
-  // Returns whether another transaction may have written or exclusively locked the row between the
-  // snapshot and the start of its watch. Requires a read with kIsolate.
-  [[nodiscard]] bool has_earlier_use(const KeyRead& read) const {
-    return isolated_keys_.at({read.tree, read.range.begin}).has_earlier_use;
+  [[nodiscard]] const IsolatedKey& get_isolated_key(const KeyRead& read) const {
+    return isolated_keys_.at({read.tree, read.range.begin});
   }
 
  private:
@@ -117,17 +134,10 @@ class RowTransaction final : public Transaction {
     std::size_t shared_lock_count = 0;
   };
 
-  struct IsolatedKey {
-    std::size_t earlier_key_count = 0;
-    // The watch does not cover the reads before this one.
-    std::uint64_t first_read_number = 0;
-    std::shared_ptr<const RowWatch> watch;
-    bool has_earlier_use = false;
-  };
-
   void mark_isolated_reads();
   void take_snapshot(bool is_strong);
   Result<void> renew_snapshot();
+  Result<void> finish_statement();
 
   [[nodiscard]] bool is_logging();
   [[nodiscard]] bool reads_buffer() const {
@@ -175,6 +185,7 @@ class RowTransaction final : public Transaction {
   std::unique_ptr<PageTransaction> pages_;
 
   ReadLog reads_;
+  std::shared_ptr<const SearchFilter> search_filter_;
   RowBuffer writes_;
   std::vector<TreeId> altered_trees_;
   bool is_buffering_;

@@ -18,7 +18,9 @@ RowWatch::~RowWatch() {
   if (entry->second.empty()) registry_.watches_.erase(entry);
 }
 
-bool RowWatch::is_unused_until(EntryLocation target, EntryUse max_use) const {
+bool RowWatch::is_unused_until(EntryLocation target, ReadMode lock_mode) const {
+  const EntryUse max_use =
+      lock_mode == ReadMode::kExclusive ? EntryUse::kNone : EntryUse::kSharedLock;
   const Writer& writer = registry_.writer_;
   const MonitorScope lock = writer.acquire_lock();
   if (trace_.use > max_use) return false;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "txn/redo_history.h"
+#include "txn/transaction.h"
 
 namespace quorate {
 
@@ -22,8 +23,9 @@ class RowWatch {
   ~RowWatch();
 
   // A transaction has found the row at target, and will vote on that version of its leaf. Returns
-  // true if it cannot commit after a use of the row above max_use since the start of the watch.
-  [[nodiscard]] bool is_unused_until(EntryLocation target, EntryUse max_use) const;
+  // true if it cannot commit after a use of the row that conflicts with lock_mode since the start
+  // of the watch.
+  [[nodiscard]] bool is_unused_until(EntryLocation target, ReadMode lock_mode) const;
 
   // Returns the use of the row from origin until the start of the watch, which must have committed.
   [[nodiscard]] EntryUse find_earlier_use(EntryLocation origin) const;

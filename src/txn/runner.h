@@ -25,6 +25,7 @@ class Runner final : public TransactionRunner {
   Result<void> commit(std::unique_ptr<Transaction> transaction) override;
   void release_turn() override;
   Result<void> renew_turn() override;
+  bool postpone_turn(Transaction& transaction) override;
   void release_unused_turn(Transaction& transaction) override;
   void discard_retry_state() override;
   void record_loss(Transaction& transaction) override;

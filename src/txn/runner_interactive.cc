@@ -73,6 +73,20 @@ Result<void> Runner::renew_turn() {
   return result;
 }
 
+bool Runner::postpone_turn(Transaction& transaction) {
+  auto& rows = dynamic_cast<RowTransaction&>(transaction);
+  const auto uses_lost_page = [&](const KeyRead& read) {
+    return std::ranges::find_first_of(read.leaves, last_lost_pages_, {}, &PageRead::page) !=
+           read.leaves.end();
+  };
+  if (!retry_state_.ticket || !rows.can_advance_snapshot() ||
+      std::ranges::any_of(rows.get_reads(), uses_lost_page)) {
+    return false;
+  }
+  release_turn();
+  return true;
+}
+
 void Runner::release_unused_turn(Transaction& transaction) {
   if (retry_state_.ticket &&
       retry_state_.matcher.detect_other_rows(dynamic_cast<RowTransaction&>(transaction).get_reads(),

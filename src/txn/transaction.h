@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "btree/key_range.h"
@@ -58,6 +60,14 @@ enum class StatementKind : std::uint8_t {
 
 enum class SavepointId : std::uint64_t {};
 
+// Returns false only for an entry that a search would ignore.
+using SearchFilter = std::function<bool(std::string_view key, std::string_view value)>;
+
+struct TreeRange {
+  TreeId tree = PageId::kNone;
+  KeyRange range;
+};
+
 // Ordered key-value trees at one snapshot, plus private buffered writes. Destruction without a
 // commit discards the writes.
 //
@@ -98,6 +108,9 @@ class Transaction {
 
   virtual std::unique_ptr<Cursor> scan(TreeId tree, KeyRange range, ScanDirection direction,
                                        ReadMode mode) = 0;
+
+  // Applies to the kSkipping scans that are opened until the next call. filter may be null.
+  virtual void set_search_filter(const std::shared_ptr<const SearchFilter>& /*filter*/) {}
 
   // A hint that the sorted keys will be accessed soon, so that the waits for their pages overlap.
   virtual Result<void> prefetch_keys(TreeId tree, std::span<const std::string_view> keys) = 0;
@@ -151,6 +164,10 @@ class Transaction {
                                    const std::shared_ptr<const RowWatch>& /*watch*/) {
     return true;
   }
+  // Declares that each row with a foreign key to the row at key has an entry in one of ranges.
+  // Requires isolate_key.
+  virtual void set_child_ranges(TreeId /*tree*/, std::string_view /*key*/,
+                                const std::vector<TreeRange>& /*ranges*/) {}
   // Declares that the result depends on the order of the commits, and not only on the values read.
   // A conflict on a table leaf is then not resolved by comparing rows.
   virtual void enforce_leaf_conflicts() {}

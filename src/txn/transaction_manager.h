@@ -66,6 +66,9 @@ class TransactionRunner {
   virtual void release_turn() = 0;
   // Undoes release_turn for the open transaction. Call before it takes another snapshot.
   virtual Result<void> renew_turn() = 0;
+  // Calls release_turn, and returns true, if transaction has yet to use the page that was lost and
+  // can call advance_snapshot after renew_turn.
+  virtual bool postpone_turn(Transaction& /*transaction*/) { return false; }
   // Calls release_turn if transaction has written only other rows of the table that was lost.
   virtual void release_unused_turn(Transaction& transaction) = 0;
   // Like release_turn, for a transaction that has turned out not to be a retry.

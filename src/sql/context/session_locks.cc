@@ -1,6 +1,7 @@
 #include "sql/context/session_locks.h"
 
 #include "sql/context/session_context.h"
+#include "sql/table/child_ranges.h"
 #include "txn/conflict_error.h"
 
 namespace quorate {
@@ -54,7 +55,14 @@ Result<bool> SessionLocks::acquire_advisory_lock(const LockName& name, LockMode 
        context_.settings.get_isolation() == IsolationLevel::kReadCommitted)) {
     context_.runner->release_turn();
   }
-  HeldLock* const lock = TRY(acquire_lock(key, {.is_conditional = is_conditional}));
+  // A fixed snapshot cannot always move, so it gives up its pages only if it has to wait.
+  const auto postpone_turn = [&] {
+    if (context_.is_one_shot() || context_.transaction == nullptr) return;
+    context_.transaction_state.execution.has_postponed_turn |=
+        context_.runner->postpone_turn(*context_.transaction);
+  };
+  HeldLock* const lock =
+      TRY(acquire_lock(key, {.is_conditional = is_conditional, .before_wait = postpone_turn}));
   // A replay would repeat the acquisition, or make one that was refused.
   if (scope == LockScope::kSession && !context_.is_one_shot()) {
     context_.transaction_state.replay_log.stop_recording();
@@ -137,9 +145,16 @@ Result<RowLockOutcome> SessionLocks::try_lock_row(const TableSchema& table,
   }
   const std::size_t lock_count = transaction_locks_.size();
   add_transaction_lock(key, *lock);
-  if (!watch || TRY(transaction.isolate_key(tree, row_key, watch))) return kAcquired;
-  roll_back_to(lock_count);
-  return kRowChanged;
+  if (!watch) return kAcquired;
+  if (!TRY(transaction.isolate_key(tree, row_key, watch))) {
+    roll_back_to(lock_count);
+    return kRowChanged;
+  }
+  if (context_.settings.get_isolation() == IsolationLevel::kReadCommitted) {
+    if (const auto ranges = TRY(list_child_ranges(context_, table, row_key)))
+      transaction.set_child_ranges(tree, row_key, *ranges);
+  }
+  return kAcquired;
 }
 
 Result<SessionLocks::HeldLock*> SessionLocks::acquire_lock(const LockKey& key,

@@ -61,6 +61,8 @@ struct ExecutionState {
   // The current statement has acquired an advisory lock, so the snapshot can lack the commits of
   // its previous holder.
   bool has_new_lock = false;
+  // See TransactionRunner::postpone_turn.
+  bool has_postponed_turn = false;
   // The current statement has found a row locked, on current data.
   bool has_lock_refusal = false;
   bool has_requested_id = false;

@@ -5,6 +5,7 @@
 #include "sql/evaluator/evaluator.h"
 #include "sql/executor/lookup_cache.h"
 #include "sql/executor/operator.h"
+#include "sql/executor/search_filter.h"
 #include "sql/table/table_reader.h"
 #include "types/comparison.h"
 
@@ -127,10 +128,12 @@ std::vector<FilterStage> plan_filter_stages(const plan::TableScan& scan,
 class TableScanOperator final : public Operator {
  public:
   TableScanOperator(OperatorParts parts, const plan::TableScan& scan,
-                    std::vector<FilterStage> stages = {})
+                    std::vector<FilterStage> stages = {},
+                    std::span<const Expression> conjuncts = {})
       : Operator(std::move(parts)),
         scan_(scan),
         stages_(std::move(stages)),
+        conjuncts_(conjuncts),
         reader_(*scan.table, *scan.index,
                 stages_.empty() ? scan.needed_columns : ColumnMask(scan.needed_columns.size()),
                 scan.needs_key || scan.needs_value || !stages_.empty()),
@@ -258,7 +261,13 @@ class TableScanOperator final : public Operator {
   }
 
   void open_reader() {
-    reader_.open(*get_frame().context, range_, scan_.direction, get_read_mode());
+    StatementContext& context = *get_frame().context;
+    const ReadMode mode = get_read_mode();
+    if (mode == ReadMode::kSkipping) {
+      context.transaction->set_search_filter(create_search_filter(get_frame(), scan_, conjuncts_));
+    }
+    reader_.open(context, range_, scan_.direction, mode);
+    if (mode == ReadMode::kSkipping) context.transaction->set_search_filter(nullptr);
   }
 
   // Like store_next_prefix, but omits most combinations that the index does not have.
@@ -287,6 +296,7 @@ class TableScanOperator final : public Operator {
 
   const plan::TableScan& scan_;
   std::vector<FilterStage> stages_;
+  std::span<const Expression> conjuncts_;
   TableReader reader_;
   double row_cost_ = reader_.get_row_cost();
   std::span<Value> row_;
@@ -310,7 +320,7 @@ std::unique_ptr<Operator> make_filtering_scan(Frame& frame, const plan::Node& ro
   const auto conjuncts =
       filter != nullptr ? std::span(filter->conjuncts) : std::span<const Expression>();
   return std::make_unique<TableScanOperator>(OperatorParts{.frame = frame}, *scan,
-                                             plan_filter_stages(*scan, conjuncts));
+                                             plan_filter_stages(*scan, conjuncts), conjuncts);
 }
 
 std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::TableScan& scan) {

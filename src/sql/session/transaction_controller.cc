@@ -122,7 +122,10 @@ Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(PreparedS
     if (context_.catalog != plan->catalog.get())
       plan = TRY(statement.get_current_plan(context_, may_change_columns));
   }
-  if (plan->kind == StatementKind::kLocking && is_interactive() && skips_locked_rows(*plan->plan)) {
+  if (state_.execution.has_postponed_turn) TRY(context_.runner->renew_turn());
+  if (std::exchange(state_.execution.has_postponed_turn, false) ||
+      (plan->kind == StatementKind::kLocking && is_interactive() &&
+       skips_locked_rows(*plan->plan))) {
     context_.used_trees.retain_snapshot(*context_.transaction);
     if (!TRY(context_.transaction->advance_snapshot(!portals_.has_unfinished_query())))
       context_.get_locks().record_outdated_search();

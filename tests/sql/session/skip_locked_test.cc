@@ -442,6 +442,66 @@ TEST_F(SkipLockedTest, SearchUnderARowLockLosesOnlyIfTheInserterMayHaveNeededTha
   }
 }
 
+TEST_F(SkipLockedTest, ClaimedJobProtectsALaterSearchOfItsQueue) {
+  struct Case {
+    std::string_view setup, work, rival_sql, expected;
+  };
+  constexpr std::string_view kIndex = "CREATE INDEX ON tasks (parent_id)";
+  constexpr std::string_view kReplay =
+      "CREATE INDEX ON tasks (parent_id); SET quorate.on_conflict = replay";
+  constexpr std::string_view kInsertChild = "INSERT INTO tasks VALUES (3, 1)";
+  constexpr std::string_view kInsertOther = "INSERT INTO tasks VALUES (3, 2)";
+  for (const Case& test : std::initializer_list<Case>{
+           {"", "", kInsertChild, "ERROR 40001"},
+           {"", "DELETE FROM tasks WHERE id = 1", kInsertChild, "ERROR 40001"},
+           {kIndex, "", kInsertChild, "ERROR 40001"},
+           {kIndex, "", kInsertOther, "COMMIT"},
+           {kIndex, "DELETE FROM tasks WHERE id = 1", kInsertOther, "COMMIT"},
+           {kIndex, "", "TABLE tasks FOR SHARE; INSERT INTO tasks VALUES (3)", "ERROR 40001"},
+           {kReplay, "", "TABLE tasks FOR UPDATE; INSERT INTO tasks VALUES (3)", "ERROR 40001"},
+           {kReplay, "", kInsertChild, "ERROR 40001"},
+           {kReplay, "", kInsertOther, "COMMIT"}}) {
+    session_.run_statements(
+        fmt::format("DROP TABLE IF EXISTS tasks; CREATE TABLE tasks (id bigint PRIMARY KEY, "
+                    "parent_id int REFERENCES tasks);"
+                    "INSERT INTO tasks VALUES (1), (2); {}",
+                    test.setup));
+    session_.run_statements(fmt::format(
+        "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT FROM tasks WHERE id = 1 FOR UPDATE NOWAIT;"
+        "SELECT FROM tasks WHERE id > 2 FOR UPDATE SKIP LOCKED; {}",
+        test.work));
+    peer_.run_statements(test.rival_sql);
+    EXPECT_THAT(session_.execute_query("COMMIT"), has_responses(test.expected))
+        << test.setup << test.work << test.rival_sql;
+  }
+}
+
+TEST_F(SkipLockedTest, ProtectedSearchLosesOnlyToARowThatMayMatch) {
+  session_.run_statements(
+      "CREATE TABLE tasks (depot_id bigint REFERENCES depots, state varchar, is_done bool, payload "
+      "text);"
+      "INSERT INTO depots VALUES (2)");
+  const std::string large_text =
+      "(SELECT string_agg(md5(n::text), '') FROM generate_series(1, 500) n)";
+  for (const auto& [row, expected] : std::vector<std::pair<std::string, std::string_view>>{
+           {"1, 'new', false, 'x'", "ERROR 40001"},
+           {"2, 'new', false, 'x'", "COMMIT"},
+           {"NULL, 'new', false, 'x'", "COMMIT"},
+           {"1, 'running', false, 'x'", "COMMIT"},
+           {"1, 'new', true, 'x'", "COMMIT"},
+           {"1, 'new', false, " + large_text, "ERROR 40001"},
+           {"1, 'new', true, " + large_text, "COMMIT"},
+           {"1, " + large_text + ", false, 'x'", "ERROR 40001"}}) {
+    session_.run_statements("DELETE FROM tasks");
+    session_.run_statements(
+        "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT FROM depots WHERE id = 1 FOR UPDATE;"
+        "SELECT FROM tasks WHERE depot_id = 1 AND state IN ('new', 'failed') AND NOT is_done AND "
+        "length(payload) > 0 FOR UPDATE SKIP LOCKED");
+    peer_.run_statements(fmt::format("INSERT INTO tasks VALUES ({})", row));
+    EXPECT_THAT(session_.execute_query("COMMIT"), has_responses(expected)) << row;
+  }
+}
+
 TEST_F(SkipLockedTest, RepeatableReadIgnoresLaterCommitsAfterARowLock) {
   session_.run_statements("BEGIN; " + delete_job_);
   peer_.run_statements("INSERT INTO jobs VALUES (0)");

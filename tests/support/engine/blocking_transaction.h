@@ -112,6 +112,13 @@ class BlockingTransaction final : public Transaction {
                                   std::string_view key) override {
     return caller_.run_call([&] { return target_.record_shared_lock(tree, relation_id, key); });
   }
+  void set_search_filter(const std::shared_ptr<const SearchFilter>& filter) override {
+    target_.set_search_filter(filter);
+  }
+  void set_child_ranges(TreeId tree, std::string_view key,
+                        const std::vector<TreeRange>& ranges) override {
+    target_.set_child_ranges(tree, key, ranges);
+  }
   void enforce_leaf_conflicts() override { target_.enforce_leaf_conflicts(); }
   Result<std::shared_ptr<const RowWatch>> watch_row(TreeId tree, std::string_view key) override {
     return run_operation([&] { return target_.watch_row(tree, key); });

@@ -53,6 +53,9 @@ class BlockingRunner final : public TransactionRunner {
     return caller_.run_call([&] { return target_->renew_turn(); });
   }
 
+  bool postpone_turn(Transaction& transaction) override {
+    return target_->postpone_turn(dynamic_cast<BlockingTransaction&>(transaction).get_target());
+  }
   void release_unused_turn(Transaction& transaction) override {
     target_->release_unused_turn(dynamic_cast<BlockingTransaction&>(transaction).get_target());
   }

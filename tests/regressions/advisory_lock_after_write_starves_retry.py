@@ -2,8 +2,6 @@
 
 Its write fixes the snapshot, and the lock's holder then changes the row that the retry updates.
 --control omits the write.
-
-Depends on timing.
 """
 import functools
 
