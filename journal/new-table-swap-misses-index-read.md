@@ -24,4 +24,4 @@ secondary index of its table.
 
 ## Test
 
-`tests/regressions/table_swap_misses_index_read.py` and `DroppedTreeTest.SerializableIndexReadFollowsATableSwap`.
+`tests/regressions/table_swap_misses_index_read.py` and `DroppedTreeTest.SerializableIndexReadLosesToATableSwap`.

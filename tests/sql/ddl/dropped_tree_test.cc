@@ -27,7 +27,7 @@ class DroppedTreeTest : public SessionFixture {
     simulation::SimulatedCluster& cluster = writer_.get_volume().get_cluster();
     // A cache miss would make the peer synchronize.
     writer_.before_commit = [&] {
-      if (skipped_count < 0) return;
+      if (skipped_count < 0 || lagging_write == "COMMIT") return;
       peer_.run_statements("BEGIN");
       peer_.execute_query(lagging_write);
       peer_.run_statements("ROLLBACK");
@@ -96,16 +96,15 @@ TEST_F(DroppedTreeTest, SerializableWriteFollowsAReplacedView) {
   EXPECT_THAT(peer_.select_rows("TABLE archive"), has_responses("1|7"));
 }
 
-TEST_F(DroppedTreeTest, SerializableIndexReadFollowsATableSwap) {
+TEST_F(DroppedTreeTest, SerializableIndexReadLosesToATableSwap) {
   session_.run_statements("CREATE TABLE spare AS SELECT 1 AS id, 7 AS code");
-  peer_.run_statements("SET default_transaction_isolation = serializable");
-  EXPECT_THAT(
-      run_during_lag(
-          "ALTER TABLE parcel RENAME TO old; ALTER TABLE spare RENAME TO parcel; DELETE FROM "
-          "archive",
-          "SELECT",
-          "INSERT INTO archive SELECT 1, 7 WHERE NOT EXISTS (SELECT FROM parcel WHERE code = 7)"),
-      has_responses("INSERT 0 0"));
+  peer_.run_statements(
+      "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT FROM parcel WHERE code = 7;"
+      "INSERT INTO depot VALUES (0, 0)");
+  EXPECT_THAT(run_during_lag("ALTER TABLE parcel RENAME TO old; ALTER TABLE spare RENAME TO parcel;"
+                             "DELETE FROM depot WHERE id = 0",
+                             "SELECT", "COMMIT"),
+              has_responses("ERROR 40001"));
 }
 
 TEST_F(DroppedTreeTest, OpenSerializableBlockLosesOnlyToAChangeOfItsView) {
