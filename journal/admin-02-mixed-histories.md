@@ -23,12 +23,20 @@ Entries of earlier releases have no ids, so a restore checks their contents: epo
 dependencies and page versions must continue each other (`ContinuityCheck`). Two histories that made the
 same numbers of commits to the same pages pass. Nothing in such an archive differs from a real history.
 
+The first check compared only the entries after the last backup, so it passed an incremental backup across
+a rollback. It now starts at the chain's full backup, and compares the entries with the pages' versions too.
+The first backup after an upgrade is full, so that no new chain inherits an undetected mixture.
+
+Refusing every earlier archive that was interrupted would close the rest, but a restart of the archiver looks the same.
+
 ## Cost
 
-A full backup if a log has had over 16,384 epochs since the previous one.
+A full backup if a log has had over 16,384 epochs since the previous one, and after the upgrade. A restore reads
+the chain of an earlier release once more, with its log files.
 
 ## Test
 
 `tests/regressions/archiver_mixes_histories_after_disk_rollback.py`,
-`incremental_backup_omits_pages_after_rollback.py`, `RestoreSourceTest.RefusesEntriesOfTwoHistories`.
+`incremental_backup_omits_pages_after_rollback.py`, `RestoreSourceTest.RefusesEntriesOfTwoHistories` and
+`RefusesAnIncrementalBackupOfAnotherHistory`, `ReleasedRepositoryTest.FirstBackupAfterTheUpgradeIsFull`.
 `tests/known_issues/released_repository_mixes_histories.py` shows what remains.

@@ -134,6 +134,16 @@ TEST_P(ReleasedRepositoryTest, AcceptsABackupOfTheUpgradedCluster) {
   }
 }
 
+TEST_P(ReleasedRepositoryTest, FirstBackupAfterTheUpgradeIsFull) {
+  ASSERT_NO_FATAL_FAILURE(start_released_cluster());
+  for (const char* const expected : {"starting full backup 3", "starting incremental backup 4"}) {
+    EXPECT_THAT(
+        run_quorate({"backup", "--data-dir", cluster_.get_directory(), "--repository", repository_})
+            .value(),
+        testing::HasSubstr(expected));
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Releases, ReleasedRepositoryTest, testing::Values("9e4685c"));
 
 using ReleasedViewTest = UpgradeTest;

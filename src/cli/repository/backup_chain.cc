@@ -5,6 +5,7 @@
 #include "cli/repository/log_replay.h"
 #include "cli/repository/segment_workers.h"
 #include "page/redo.h"
+#include "protocol/log_history.h"
 #include "protocol/placement.h"
 #include "runtime/machine.h"
 #include "storage/cluster_progress.h"
@@ -61,6 +62,12 @@ Result<BackupChain> load_backup_chain(const Repository& repository, const Volume
   }
   std::ranges::reverse(chain);
   return chain;
+}
+
+bool has_epoch_ids(const BackupManifest& manifest) {
+  return std::ranges::any_of(manifest.start.archive.last_headers, [](const EntryHeader& header) {
+    return get_epoch_id(header.low_water_mark) != 0;
+  });
 }
 
 UnixTime get_first_restore_time(const BackupManifest& manifest, const ArchiveState& state) {

@@ -19,6 +19,9 @@ using BackupChain = std::vector<Backup>;
 Result<BackupChain> load_backup_chain(const Repository& repository, const VolumeIdentity& volume,
                                       BackupNumber last);
 
+// Returns false for a backup of an earlier release, which did not notice a rollback (B6).
+[[nodiscard]] bool has_epoch_ids(const BackupManifest& manifest);
+
 // Returns the earliest time to which the backup restores.
 [[nodiscard]] UnixTime get_first_restore_time(const BackupManifest& manifest,
                                               const ArchiveState& state);

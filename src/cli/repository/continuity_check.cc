@@ -1,6 +1,11 @@
 #include "cli/repository/continuity_check.h"
 
-#include "protocol/log_history.h"
+#include <absl/container/flat_hash_map.h>
+
+#include "cli/client/interrupt.h"
+#include "cli/repository/log_replay.h"
+#include "protocol/commit_time.h"
+#include "storage/page_history.h"
 
 namespace quorate {
 namespace {
@@ -15,19 +20,101 @@ bool can_follow(const EntryHeader& previous, const EntryHeader& header) {
          header.dependencies.includes(previous.dependencies);
 }
 
+class ContinuityCheck {
+ public:
+  explicit ContinuityCheck(const Repository& repository) : repository_(repository) {}
+
+  // Requires that the earlier backups of its chain were added.
+  Result<void> add_backup(const Backup& backup) {
+    const BackupStart& start = backup.manifest.start;
+    last_headers_ = start.archive.last_headers;
+    start_snapshot_ = get_closure(last_headers_);
+    last_time_ = start.archive.end.complete_time;
+    for (const PageFileEntry& entry : backup.manifest.files) {
+      TRY(client::check_for_interrupt());
+      const PageFile file =
+          TRY(repository_.read_page_file(backup.number, start, entry.range.first));
+      for (const PageBlock& block : file.blocks) {
+        for (const CopiedPage& page : TRY(block.decompress_value())) {
+          add_page(page);
+        }
+      }
+    }
+    return {};
+  }
+
+  // Requires that the entries since the last backup include the dependencies of entry.
+  Result<void> add_entry(Slot slot, const LogEntry& entry) {
+    const LogIndex index = entry.header.position.index;
+    // A later version of its pages can precede the backup's first log file.
+    const bool is_in_backup = start_snapshot_.includes(EntryId{slot, index});
+    if (can_follow(std::exchange(last_headers_.at(slot), entry.header), entry.header) &&
+        (is_in_backup || advance_versions(entry))) {
+      last_time_ = std::max(last_time_, get_commit_time(entry));
+      return {};
+    }
+    return make_error(ErrorCode::kDataCorrupted,
+                      "the archive mixes two histories of the cluster: entry {} of log {} does not "
+                      "continue the commits through {}. Restore to a time before the cluster went "
+                      "back to copies of its disks, or after a later full backup",
+                      index, slot, format_unix_time(last_time_));
+  }
+
+ private:
+  void add_page(const CopiedPage& page) {
+    PageRevision newest;
+    for_each_revision(page.history, [&](const PageRevision& revision) {
+      if (revision.version > newest.version) newest = revision;
+    });
+    versions_.erase(page.page);
+    // The other half is for the pages that the logs write.
+    if (start_snapshot_.includes(newest.origin) && versions_.size() < kMaxPageCount / 2) {
+      versions_[page.page] = newest.version;
+    }
+  }
+
+  // Returns whether each record has the expected base version.
+  bool advance_versions(const LogEntry& entry) {
+    if (versions_.size() > kMaxPageCount) versions_.clear();
+    bool is_continuous = true;
+    for_each_attempt(entry.attempts, [&](const AttemptRecords& attempt) {
+      for (const Record& record : attempt.records) {
+        PageVersion& version =
+            versions_.try_emplace(record.page, record.base_version).first->second;
+        is_continuous &= version++ == record.base_version;
+      }
+    });
+    return is_continuous;
+  }
+
+  const Repository& repository_;
+  Snapshot start_snapshot_;
+  LogHeaders last_headers_;
+  UnixTime last_time_ = 0;
+  // The current version of some pages.
+  absl::flat_hash_map<PageId, PageVersion> versions_;
+};
+
 }  // namespace
 
-bool ContinuityCheck::accept_entry(const EntryHeader& previous, const LogEntry& entry) {
-  if (get_epoch_id(entry.header.low_water_mark) != 0 && versions_.empty()) return true;
-  if (versions_.size() > kMaxPageCount) versions_.clear();
-  bool is_continuous = can_follow(previous, entry.header);
-  for_each_attempt(entry.attempts, [&](const AttemptRecords& attempt) {
-    for (const Record& record : attempt.records) {
-      PageVersion& version = versions_.try_emplace(record.page, record.base_version).first->second;
-      is_continuous &= version++ == record.base_version;
-    }
-  });
-  return is_continuous;
+Result<void> check_continuity(const Repository& repository, const BackupChain& chain,
+                              const Snapshot& last) {
+  if (has_epoch_ids(chain.front().manifest)) return {};
+  ContinuityCheck check(repository);
+  Result<void> continuity;
+  const auto add_entry = [&](Slot slot, const LogEntry& entry) {
+    return continuity = check.add_entry(slot, entry);
+  };
+  for (std::size_t index = 0; index + 1 < chain.size(); ++index) {
+    TRY(check.add_backup(chain[index]));
+    // The restore does not need these log files, which may be pruned or end at a gap.
+    std::ignore = replay_archive(repository, chain[index].manifest.start.archive,
+                                 get_closure(chain[index + 1].manifest.start.archive.last_headers),
+                                 add_entry);
+    if (!continuity) return continuity;
+  }
+  TRY(check.add_backup(chain.back()));
+  return replay_archive(repository, chain.back().manifest.start.archive, last, add_entry);
 }
 
 }  // namespace quorate

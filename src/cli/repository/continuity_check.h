@@ -1,22 +1,13 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
-#include "protocol/log_entry.h"
+#include "cli/repository/backup_chain.h"
 
 namespace quorate {
 
-// Finds where an earlier release, whose epochs have no ids, has continued an archive with another
-// history of the volume (B6). Histories whose entries fit together in every field pass.
-class ContinuityCheck {
- public:
-  // Returns whether entry can follow `previous` in its log, and the entries of the earlier calls on
-  // its pages. Requires that those include its dependencies.
-  [[nodiscard]] bool accept_entry(const EntryHeader& previous, const LogEntry& entry);
-
- private:
-  // The last version of the recently written pages.
-  absl::flat_hash_map<PageId, PageVersion> versions_;
-};
+// Fails if an earlier release, whose epochs have no ids, has continued chain or the logs through
+// `last` with another history of the volume (B6). Histories that fit together in every header and
+// page version pass.
+Result<void> check_continuity(const Repository& repository, const BackupChain& chain,
+                              const Snapshot& last);
 
 }  // namespace quorate

@@ -117,10 +117,6 @@ Phase OccurrenceTracker::add_commit(const ArchivedEntry& commit, Phase min_phase
   return phase;
 }
 
-const EntryHeader& OccurrenceTracker::get_last_header(Slot slot) const {
-  return logs_.at(slot).ranges.back().last_header;
-}
-
 LogHeaders OccurrenceTracker::get_last_headers(Phase phase) const {
   LogHeaders headers;
   std::ranges::transform(logs_, headers.begin(), [&](const Log& log) {

@@ -31,7 +31,6 @@ class OccurrenceTracker {
   // complete through passed_time.
   void add_entry(const ArchivedEntry& archived, UnixTime passed_time);
 
-  [[nodiscard]] const EntryHeader& get_last_header(Slot slot) const;
   // Returns the last entries through phase.
   [[nodiscard]] LogHeaders get_last_headers(Phase phase) const;
   // Returns those that include `required`, oldest first. A skipped one is listed only if there is

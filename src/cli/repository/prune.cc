@@ -1,6 +1,6 @@
 #include "cli/repository/prune.h"
 
-#include "cli/repository/backup_chain.h"
+#include "cli/repository/continuity_check.h"
 #include "cli/repository/restore_point.h"
 
 namespace quorate {
@@ -27,7 +27,9 @@ Result<PruneResult> prune_repository(const Repository& repository, UnixTime olde
     ProgressPrinter progress;
     TRY(verify_page_files(repository, chain, progress));
     const ArchiveEnd end = find_contiguous_end(kept.start.archive, state);
-    TRY(find_restore_point(repository, kept, end, {get_first_restore_time(kept, state)}));
+    const RestorePoint point =
+        TRY(find_restore_point(repository, kept, end, {get_first_restore_time(kept, state)}));
+    TRY(check_continuity(repository, chain, get_indexes(point.last_headers)));
   }
 
   // The removals come first, because the disk may be too full to rewrite a manifest.

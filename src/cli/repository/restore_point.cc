@@ -1,7 +1,6 @@
 #include "cli/repository/restore_point.h"
 
 #include "cli/client/interrupt.h"
-#include "cli/repository/continuity_check.h"
 #include "protocol/log_history.h"
 #include "runtime/hybrid_clock.h"
 
@@ -85,14 +84,6 @@ class RestorePointSearch {
     point.selected =
         point.occurrences.at(std::min(limit_.occurrence_index, point.occurrences.size() - 1));
     point.last_headers = tracker_.get_last_headers(point.selected.phase);
-    for (const auto& [slot, discontinuity] : discontinuities_) {
-      if (discontinuity.index > point.last_headers.at(slot).position.index) continue;
-      return make_error(ErrorCode::kDataCorrupted,
-                        "the archive mixes two histories of the cluster: entry {} of log {} "
-                        "does not continue the commits through {}. Restore to a time before "
-                        "the cluster went back to copies of its disks",
-                        discontinuity.index, slot, format_unix_time(discontinuity.previous_time));
-    }
     if (!limit_.time) return point;
     point.has_passed_time = clocks_.have_writers_passed(*limit_.time);
     if (has_blocked_commit(*limit_.time)) {
@@ -102,11 +93,6 @@ class RestorePointSearch {
   }
 
  private:
-  struct Discontinuity {
-    LogIndex index = 0;
-    UnixTime previous_time = 0;
-  };
-
   Result<void> scan_next_file() {
     const LogFile file = TRY(replay_.read_next_file());
     EntriesBySlot entries = TRY(file.entries.decompress_value());
@@ -121,10 +107,6 @@ class RestorePointSearch {
 
   void scan_entry(const ArchivedEntry& ready) {
     const EntryHeader& header = ready.entry.header;
-    if (!continuity_.accept_entry(tracker_.get_last_header(ready.slot), ready.entry)) {
-      discontinuities_.insert({ready.slot, {header.position.index, last_commit_time_}});
-    }
-    last_commit_time_ = std::max(last_commit_time_, ready.times.commit_time);
     // The releases without epoch ids took the complete time from the archiver's clock alone.
     const UnixTime max_lead = get_epoch_id(header.low_water_mark) == 0
                                   ? clocks_.get_archiver_lead() + kMaxClockSkew.count()
@@ -155,12 +137,8 @@ class RestorePointSearch {
   ClockComparison clocks_{backup_.start.archive.end.complete_time};
   OccurrenceTracker tracker_{backup_.start.archive,
                              limit_.time.value_or(std::numeric_limits<UnixTime>::max())};
-  ContinuityCheck continuity_;
-  // The first of each log.
-  std::map<Slot, Discontinuity> discontinuities_;
   // The highest complete time before the last file.
   UnixTime passed_time_ = 0;
-  UnixTime last_commit_time_ = 0;
 };
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "cli/repository/restore_source.h"
 
+#include "cli/repository/continuity_check.h"
 #include "cli/repository/repeated_time_search.h"
 
 namespace quorate {
@@ -138,6 +139,7 @@ Result<RestoreSource> select_restore_source(const Repository& repository, Restor
                                   source.chain.front().number, source.chain.back().number,
                                   state.volume.cluster_id,
                                   format_unix_time(time.value_or(source.end.complete_time))));
+  TRY(check_continuity(repository, source.chain, get_indexes(source.point.last_headers)));
   const TimeOccurrence& selected = source.point.selected;
   if (selected.last_commit_time > 0) {
     progress.print_line("the last commit is of " + format_unix_time(selected.last_commit_time));

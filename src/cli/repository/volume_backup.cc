@@ -89,7 +89,9 @@ class VolumeBackup {
       Result<BackupChain> chain = load_backup_chain(repository_, start.archive.volume, number - 1);
       if (!chain) chain.error()->message += "; take a backup with --full";
       const LogHeaders previous = TRY(chain).back().manifest.start.archive.last_headers;
-      if (TRY(is_in_history(previous))) start.since = get_closure(previous);
+      if (has_epoch_ids(chain->front().manifest) && TRY(is_in_history(previous))) {
+        start.since = get_closure(previous);
+      }
     }
     if (interrupted && interrupted->since == start.since &&
         can_resume(*interrupted, start.archive)) {

@@ -36,12 +36,13 @@ class RepositoryFixture : public testing::Test {
     write_file(repository_.get_state_path(), state_);
   }
 
-  void write_backup(UnixTime consistent_time, bool is_full, const Snapshot& required = {}) {
+  void write_backup(UnixTime consistent_time, bool is_full, const Snapshot& required = {},
+                    const std::vector<CopiedPage>& pages = {}) {
     const BackupStart start{++backup_count_, state_,
                             is_full ? std::nullopt : std::optional(last_backup_start_)};
     last_backup_start_ = get_closure(state_.last_headers);
     const std::filesystem::path path = get_page_file_path(backup_count_);
-    write_file(path, PageFile{start.backup_id, {}, {PageBlock::compress_value({})}});
+    write_file(path, PageFile{start.backup_id, {}, {PageBlock::compress_value(pages)}});
     write_file(repository_.get_manifest_path(backup_count_),
                BackupManifest{start, {{{}, file_size(path)}}, required, consistent_time});
     write_file(repository_.get_state_path(), state_);

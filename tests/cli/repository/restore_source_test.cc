@@ -1,3 +1,4 @@
+#include "storage/page_history.h"
 #include "tests/cli/repository/repository_fixture.h"
 #include "tests/support/file_damage.h"
 
@@ -62,6 +63,28 @@ TEST_F(RestoreSourceTest, RefusesEntriesOfTwoHistories) {
   write_log_file(30);
   EXPECT_EQ(describe_restore(21), "backups 1-1, entries 2 0 0");
   EXPECT_THAT(describe_restore({}), HasSubstr("mixes two histories"));
+}
+
+TEST_F(RestoreSourceTest, RefusesAnIncrementalBackupOfAnotherHistory) {
+  add_entry(0, 5);
+  write_log_file(10);
+  const CopiedPage page{PageId{1}, encode(PageRevision{.version = 3, .origin = {0, 1}})};
+  write_backup(10, /*is_full=*/true, /*required=*/{}, {page});
+  add_entry(0, 20, {}, {{.page = page.page, .base_version = 2}});
+  write_log_file(30);
+  write_backup(30, /*is_full=*/false);
+  EXPECT_EQ(get_restore_error(15), "");
+  EXPECT_THAT(get_restore_error(30), HasSubstr("mixes two histories"));
+}
+
+TEST_F(RestoreSourceTest, BackupThatStartsBeforeADependencyHasOneHistory) {
+  add_entry(0, 6, {{0, 1}}, {{.page = PageId{1}, .base_version = 8}});
+  write_log_file(10);
+  write_backup(10, /*is_full=*/true);
+  add_entry(1, 5, {}, {{.page = PageId{1}, .base_version = 7}});
+  add_entry(1, 20, {{1, 1}}, {{.page = PageId{1}, .base_version = 9}});
+  write_log_file(30);
+  EXPECT_EQ(describe_restore({}), "backups 1-1, entries 1 2 0");
 }
 
 TEST_F(RestoreSourceTest, RefusesAPointBeforeAVersionInThePages) {
