@@ -22,7 +22,8 @@ checkpoint interval late and only up to what it has applied.
 
 If survivors stopped many seconds apart, the later one had collected a kept version. A node now keeps a few
 seconds of versions from when a peer with another log falls silent (`SalvageRetention`). Keeping all later
-versions was rejected: hot pages would grow whenever a node is down. The range is in memory, and lasts 30 minutes.
+versions was rejected: hot pages would grow whenever a node is down. The range lasts 30 minutes.
+It was at first lost in a restart; a new process now keeps every stored version until it has heard such a peer.
 Without it, or if
 a log was truncated past the snapshot, the command refuses and says to keep the directory. The first version
 noticed the former only after it had erased entries (`failed_salvage_destroys_survivors.py`, from a tester).
@@ -36,6 +37,6 @@ a long snapshot until it is replaced. Unmeasured.
 
 `RandomSalvageTest`, `StaggeredSalvageTest`, `NineNodeSalvageTest.LogThatCannotGoBackIsRefusedAndKept`,
 `ForcedRestartTest.EntryThatDependsOnALostOneIsDiscarded` and
-`tests/regressions/salvage_refuses_intact_survivors.py`.
+`tests/regressions/salvage_refuses_intact_survivors.py` and `salvage_refuses_restarted_survivor.py`.
 
-`tests/known_issues/salvage_refuses_restarted_survivor.py` shows what remains.
+`tests/known_issues/salvage_refuses_stalled_survivor.py` shows what remains.

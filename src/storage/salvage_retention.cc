@@ -21,12 +21,19 @@ bool SalvageRetention::has_missed_entry(NodeId node, const Peer& peer,
 }
 
 void SalvageRetention::update_ranges(const Snapshot& applied) {
+  const bool has_collected = recent_ != Snapshot();
+  if (!has_collected) {
+    for (const NodeId node : context_.get_placement().get_storage_nodes()) {
+      peers_.try_emplace(node, Peer{.tick = context_.get_tick_count()});
+    }
+  }
   for (auto& [node, peer] : peers_) {
     const std::uint64_t silent_ticks = context_.get_tick_count() - peer.tick;
-    if (silent_ticks < kSilentPeerTicks || silent_ticks > kMaxSilenceTicks ||
+    if ((peer.has_reported && silent_ticks < kSilentPeerTicks) || silent_ticks > kMaxSilenceTicks ||
         redo_bytes_ - peer.redo_bytes > max_redo_bytes_ || !has_missed_entry(node, peer, applied)) {
       peer.range.reset();
-    } else if (!peer.range) {
+    } else if (!peer.range || !has_collected) {
+      // The first range of a process includes whatever an earlier process has kept.
       peer.range = {.first = recent_, .last = applied};
       peer.range->last.unite(recent_);
     }

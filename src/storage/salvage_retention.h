@@ -19,8 +19,10 @@ class SalvageRetention {
 
   // applied is what this node has applied by now.
   void record_report(NodeId peer, const Snapshot& applied) {
-    peers_[peer] = {
-        .tick = context_.get_tick_count(), .applied = applied, .redo_bytes = redo_bytes_};
+    peers_[peer] = {.tick = context_.get_tick_count(),
+                    .applied = applied,
+                    .redo_bytes = redo_bytes_,
+                    .has_reported = true};
   }
   void update_ranges(const Snapshot& applied);
   // Returns retained with those ranges. Call it for every value that the page store receives.
@@ -28,10 +30,11 @@ class SalvageRetention {
 
  private:
   struct Peer {
-    // These three are as of its last report.
+    // These three are as of its last report, or else of the start of this process.
     std::uint64_t tick = 0;
     Snapshot applied;
     std::uint64_t redo_bytes = 0;
+    bool has_reported = false;
     std::optional<SnapshotRange> range;
   };
 

@@ -11,7 +11,7 @@ import subprocess
 import time
 
 from harness import BugFound, Cluster, run_reproduction, start_cluster, wait_until
-from support.survivors import stop_and_restart_peer
+from support.survivors import stall_first_survivor
 
 WRITER_COUNT = 3
 TOTAL_QUERY = "SELECT sum(total) FROM counters"
@@ -48,7 +48,7 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         cluster.open_connection().execute("CREATE TABLE counters AS SELECT 0 AS total;"
                                           "CREATE TABLE scans (id float8 UNIQUE, note text)")
         run_updates(cluster, 2)
-        stop_and_restart_peer(cluster, "storage-1", "storage-7")
+        stall_first_survivor(cluster)
         expected_total = run_updates(cluster, 15)
         time.sleep(4)
         cluster.kill_nodes()
