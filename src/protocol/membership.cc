@@ -1,6 +1,7 @@
 #include "protocol/membership.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 
@@ -14,12 +15,69 @@ auto* find_by_id(Members& members, NodeId node) {
   return member == members.end() ? nullptr : &*member;
 }
 
+// Returns the group's only step, or that of its concurrent repair, if it is a Step.
+template <typename Step>
+const Step* find_last_step(const ReplicaGroup& group) {
+  const auto* const concurrent = std::get_if<ConcurrentRepair>(&group.transition);
+  return concurrent != nullptr ? std::get_if<Step>(&concurrent->repair)
+                               : std::get_if<Step>(&group.transition);
+}
+
 }  // namespace
 
-std::optional<NodeId> ReplicaGroup::find_non_voter() const {
-  if (const ReplicaMove* const move = find_move()) return move->learner;
-  if (const Retirement* const retirement = find_retirement()) return retirement->predecessor.node;
-  return std::nullopt;
+const ReplicaMove* ReplicaGroup::find_move() const {
+  return find_last_step<ReplicaMove>(*this);
+}
+
+const Retirement* ReplicaGroup::find_retirement(std::size_t replica_index) const {
+  const auto* const concurrent = std::get_if<ConcurrentRepair>(&transition);
+  if (concurrent != nullptr && concurrent->interrupted.replica_index == replica_index) {
+    return &concurrent->interrupted;
+  }
+  const auto* const last = find_last_step<Retirement>(*this);
+  return last != nullptr && last->replica_index == replica_index ? last : nullptr;
+}
+
+absl::InlinedVector<Retirement, 2> ReplicaGroup::get_retirements() const {
+  absl::InlinedVector<Retirement, 2> retirements;
+  if (const auto* const concurrent = std::get_if<ConcurrentRepair>(&transition)) {
+    retirements.push_back(concurrent->interrupted);
+  }
+  if (const auto* const last = find_last_step<Retirement>(*this)) retirements.push_back(*last);
+  return retirements;
+}
+
+absl::InlinedVector<NodeId, 2> ReplicaGroup::get_non_voters() const {
+  absl::InlinedVector<NodeId, 2> nodes;
+  if (const ReplicaMove* const move = find_move()) nodes.push_back(move->learner);
+  for (const Retirement& retirement : get_retirements()) {
+    nodes.push_back(retirement.predecessor.node);
+  }
+  return nodes;
+}
+
+bool ReplicaGroup::has_node(NodeId node) const {
+  return std::ranges::count(replicas, node, &Assignment::node) > 0 ||
+         std::ranges::count(get_non_voters(), node) > 0;
+}
+
+void ReplicaGroup::add_step(const MoveStep& step) {
+  CHECK(!std::holds_alternative<ConcurrentRepair>(transition));
+  if (const auto* const retirement = std::get_if<Retirement>(&transition)) {
+    transition = ConcurrentRepair{*retirement, step};
+  } else if (const auto* const move = std::get_if<ReplicaMove>(&transition)) {
+    transition = ConcurrentRepair{std::get<Retirement>(step), *move};
+  } else {
+    std::visit([this](const auto& alternative) { transition = alternative; }, step);
+  }
+}
+
+void ReplicaGroup::remove_step(std::size_t replica_index) {
+  const auto previous = std::exchange(transition, {});
+  if (const auto* const concurrent = std::get_if<ConcurrentRepair>(&previous)) {
+    add_step(concurrent->interrupted.replica_index == replica_index ? concurrent->repair
+                                                                    : concurrent->interrupted);
+  }
 }
 
 const Member* Membership::find_member(NodeId node) const {
@@ -31,10 +89,8 @@ Member* Membership::find_member(NodeId node) {
 }
 
 std::size_t Membership::count_groups(NodeId node) const {
-  return std::ranges::count_if(groups, [&](const ReplicaGroup& group) {
-    return std::ranges::count(group.replicas, node, &Assignment::node) > 0 ||
-           group.find_non_voter() == node;
-  });
+  return std::ranges::count_if(groups,
+                               [&](const ReplicaGroup& group) { return group.has_node(node); });
 }
 
 Membership create_initial_membership(const Topology& topology) {

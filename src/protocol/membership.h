@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -49,22 +51,36 @@ struct Retirement {
   bool operator==(const Retirement&) const = default;
 };
 
+using MoveStep = std::variant<ReplicaMove, Retirement>;
+
+// The repair of one replica, beside the move of another whose two nodes had failed (M8).
+struct ConcurrentRepair {
+  Retirement interrupted;
+  MoveStep repair;
+
+  bool operator==(const ConcurrentRepair&) const = default;
+};
+
 // Group i holds segment i and log i, where those exist. Replicas 2z and 2z + 1 are in zone z.
 struct ReplicaGroup {
   std::array<Assignment, kReplicaCount> replicas{};
   // The order of the alternatives is part of the storage format.
-  std::variant<std::monostate, ReplicaMove, Retirement> transition;
+  std::variant<std::monostate, ReplicaMove, Retirement, ConcurrentRepair> transition;
 
   // These return nullptr unless the group is in that step of a move.
-  [[nodiscard]] const ReplicaMove* find_move() const {
-    return std::get_if<ReplicaMove>(&transition);
-  }
-  [[nodiscard]] const Retirement* find_retirement() const {
-    return std::get_if<Retirement>(&transition);
-  }
+  [[nodiscard]] const ReplicaMove* find_move() const;
+  [[nodiscard]] const Retirement* find_retirement(std::size_t replica_index) const;
 
-  // Returns the learner or the retired node.
-  [[nodiscard]] std::optional<NodeId> find_non_voter() const;
+  [[nodiscard]] absl::InlinedVector<Retirement, 2> get_retirements() const;
+  // Returns the learner and the retired nodes.
+  [[nodiscard]] absl::InlinedVector<NodeId, 2> get_non_voters() const;
+  // Holds for the replicas and the non-voters.
+  [[nodiscard]] bool has_node(NodeId node) const;
+
+  // Requires at most one step so far, of another replica, and that not both are a ReplicaMove.
+  void add_step(const MoveStep& step);
+  // Requires a step of that replica.
+  void remove_step(std::size_t replica_index);
 
   bool operator==(const ReplicaGroup&) const = default;
 };
@@ -81,7 +97,7 @@ struct Membership {
   [[nodiscard]] const Member* find_member(NodeId node) const;
   [[nodiscard]] Member* find_member(NodeId node);
 
-  // Returns the number of groups of which node is a replica, the learner or the retired node.
+  // Returns the number of groups of which node is a replica, the learner or a retired node.
   [[nodiscard]] std::size_t count_groups(NodeId node) const;
 
   bool operator==(const Membership&) const = default;

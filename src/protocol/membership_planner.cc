@@ -62,37 +62,34 @@ class Planner {
     std::optional<NodeId> promoted;
     for (std::size_t index = 0; index < membership_.groups.size(); ++index) {
       ReplicaGroup& group = membership_.groups[index];
-      const std::optional<ReplicaMove> move = find_candidate(group);
-      if (!move || (promoted && promoted != move->learner)) continue;
-      if (!can_promote(index, *move)) continue;
-      if (breaks_writer_quorum(group, *move)) {
-        PROBE("membership.deferred_promotion");
-        continue;
+      for (const ReplicaMove move : list_candidates(group)) {
+        if ((promoted && promoted != move.learner) || !can_promote(index, move)) continue;
+        if (breaks_writer_quorum(group, move)) {
+          PROBE("membership.deferred_promotion");
+          continue;
+        }
+        PROBE("membership.promoted_learner");
+        promoted = move.learner;
+        const Assignment predecessor = std::exchange(group.replicas.at(move.replica_index),
+                                                     {move.learner, membership_.version + 1});
+        group.remove_step(move.replica_index);
+        group.add_step(Retirement{move.replica_index, predecessor});
       }
-      PROBE("membership.promoted_learner");
-      promoted = move->learner;
-      const Assignment predecessor = std::exchange(group.replicas.at(move->replica_index),
-                                                   {move->learner, membership_.version + 1});
-      group.transition = Retirement{move->replica_index, predecessor};
     }
   }
 
-  // M8. If both nodes have failed, a learner is needed, and a group has only one non-voter. They
-  // may only be absent, so it takes an operator's removal of the successor to give their replica
-  // up.
+  // M8. If both nodes have failed, their replica needs a learner. They may only be absent, so it
+  // takes an operator's removal of the successor to give them up.
   void release_retired_nodes() {
     for (ReplicaGroup& group : membership_.groups) {
-      const Retirement* const retirement = group.find_retirement();
-      if (retirement == nullptr) continue;
-      const NodeId successor = group.replicas.at(retirement->replica_index).node;
-      const State successor_state = get_state(successor);
-      const bool have_both_failed = successor_state == State::kFailed &&
-                                    get_state(retirement->predecessor.node) == State::kFailed;
-      if (successor_state == State::kReady ||
-          (have_both_failed && draining_nodes_.contains(successor) &&
-           count_ready_replicas(group) >= kQuorum)) {
-        PROBE("membership.released_retired_node");
-        group.transition = {};
+      for (const Retirement& retirement : group.get_retirements()) {
+        const NodeId successor = group.replicas.at(retirement.replica_index).node;
+        if (get_state(successor) == State::kReady ||
+            (have_both_failed(group, retirement) && draining_nodes_.contains(successor) &&
+             count_ready_replicas(group) >= kQuorum)) {
+          PROBE("membership.released_retired_node");
+          group.remove_step(retirement.replica_index);
+        }
       }
     }
   }
@@ -107,15 +104,23 @@ class Planner {
     return health == health_.end() ? State::kUnready : health->second.state;
   }
 
-  // Returns the move that a promotion would complete. M8: a retired node exchanges roles with a
+  [[nodiscard]] bool have_both_failed(const ReplicaGroup& group,
+                                      const Retirement& retirement) const {
+    return get_state(group.replicas.at(retirement.replica_index).node) == State::kFailed &&
+           get_state(retirement.predecessor.node) == State::kFailed;
+  }
+
+  // Returns the moves that a promotion would complete. M8: a retired node exchanges roles with a
   // successor that has failed, because either may hold the last copy of an entry.
-  [[nodiscard]] std::optional<ReplicaMove> find_candidate(const ReplicaGroup& group) const {
-    if (const ReplicaMove* const move = group.find_move()) return *move;
-    const Retirement* const retirement = group.find_retirement();
-    if (retirement == nullptr) return std::nullopt;
-    const ReplicaMove reversal{retirement->replica_index, retirement->predecessor.node};
-    if (get_state(get_source(group, reversal)) != State::kFailed) return std::nullopt;
-    return reversal;
+  [[nodiscard]] absl::InlinedVector<ReplicaMove, 2> list_candidates(
+      const ReplicaGroup& group) const {
+    absl::InlinedVector<ReplicaMove, 2> moves;
+    if (const ReplicaMove* const move = group.find_move()) moves.push_back(*move);
+    for (const Retirement& retirement : group.get_retirements()) {
+      const ReplicaMove reversal{retirement.replica_index, retirement.predecessor.node};
+      if (get_state(get_source(group, reversal)) == State::kFailed) moves.push_back(reversal);
+    }
+    return moves;
   }
 
   [[nodiscard]] bool is_leaving(NodeId node) const { return leaving_nodes_.contains(node); }
@@ -157,7 +162,7 @@ class Planner {
     PROBE("membership.cancelled_move");
     shift_load(learner, source);
     sort_targets(move->replica_index / kReplicasPerZone);
-    group.transition = {};
+    group.remove_step(move->replica_index);
   }
 
   // A group has one move at a time, and that of a working replica waits for the failed ones.
@@ -172,19 +177,28 @@ class Planner {
   [[nodiscard]] std::optional<NodeId> find_target(const ReplicaGroup& group,
                                                   std::size_t zone) const {
     for (const NodeId node : targets_.at(zone)) {
-      if (std::ranges::count(group.replicas, node, &Assignment::node) == 0) return node;
+      if (!group.has_node(node)) return node;
     }
     return std::nullopt;
   }
 
+  // M8: only a repair runs beside another move, and only if that one cannot continue.
+  [[nodiscard]] bool can_start_move(const ReplicaGroup& group, std::size_t replica_index) const {
+    if (std::holds_alternative<std::monostate>(group.transition)) return true;
+    const auto* const retirement = std::get_if<Retirement>(&group.transition);
+    return retirement != nullptr && retirement->replica_index != replica_index &&
+           have_both_failed(group, *retirement) &&
+           get_state(group.replicas.at(replica_index).node) == State::kFailed;
+  }
+
   template <typename Predicate>
   void start_move(ReplicaGroup& group, Predicate should_move) {
-    if (group.find_non_voter()) return;
     for (std::uint8_t index = 0; index < std::uint8_t{kReplicaCount}; ++index) {
+      if (!can_start_move(group, index)) continue;
       const NodeId source = group.replicas.at(index).node;
       const std::optional<NodeId> target = find_target(group, index / kReplicasPerZone);
       if (!target || !should_move(source, *target) || is_blocking_repair(group, source)) continue;
-      group.transition = ReplicaMove{.replica_index = index, .learner = *target};
+      group.add_step(ReplicaMove{.replica_index = index, .learner = *target});
       shift_load(source, *target);
       sort_targets(index / kReplicasPerZone);
       return;

@@ -48,7 +48,9 @@ Placement::Placement(Membership membership)
       nodes.voters.set(get_node_index(node));
     }
     nodes.holders = nodes.voters;
-    if (const auto node = group.find_non_voter()) nodes.holders.set(get_node_index(*node));
+    for (const NodeId node : group.get_non_voters()) {
+      nodes.holders.set(get_node_index(node));
+    }
     holders |= nodes.holders;
   }
 
@@ -87,8 +89,8 @@ MembershipVersion Placement::get_promotion_version(NodeId node) const {
 std::vector<NodeId> Placement::get_segment_sources(SegmentId segment) const {
   const ReplicaSet& replicas = get_segment_replicas(segment);
   std::vector<NodeId> sources(replicas.begin(), replicas.end());
-  if (const Retirement* const retirement = find_retirement(segment)) {
-    sources.push_back(retirement->predecessor.node);
+  for (const Retirement& retirement : get_group(segment).get_retirements()) {
+    sources.push_back(retirement.predecessor.node);
   }
   return sources;
 }

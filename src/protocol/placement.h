@@ -86,9 +86,9 @@ class Placement {
   // Returns the nodes from which the segment can be copied: its replicas and any retired node.
   [[nodiscard]] std::vector<NodeId> get_segment_sources(SegmentId segment) const;
 
-  // Returns nullptr unless the group of that segment or log has a retired node.
-  [[nodiscard]] const Retirement* find_retirement(std::size_t group_index) const {
-    return membership_.groups.at(group_index).find_retirement();
+  // group_index is a segment or a slot.
+  [[nodiscard]] const ReplicaGroup& get_group(std::size_t group_index) const {
+    return membership_.groups.at(group_index);
   }
 
   [[nodiscard]] const ReplicaSet& get_page_replicas(PageId page) const {

@@ -22,9 +22,9 @@ LogHandover::LogHandover(NodeContext& context, Slot slot, std::size_t replica_in
       last_reply_tick_(context.get_tick_count()) {}
 
 const Assignment* LogHandover::find_predecessor() const {
-  const Retirement* const retirement = context_.get_placement().find_retirement(slot_);
-  if (retirement == nullptr || retirement->replica_index != replica_index_) return nullptr;
-  return &retirement->predecessor;
+  const Retirement* const retirement =
+      context_.get_placement().get_group(slot_).find_retirement(replica_index_);
+  return retirement == nullptr ? nullptr : &retirement->predecessor;
 }
 
 const HandoverReply* LogHandover::find_copied_state() const {

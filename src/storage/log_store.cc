@@ -51,15 +51,15 @@ Result<Membership> LogStore::open(const Topology& topology) {
 void LogStore::handle_membership_change() {
   const Placement& placement = context_.get_placement();
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
-    const Retirement* const retirement = placement.find_retirement(slot);
-    const bool is_retired =
-        retirement != nullptr && retirement->predecessor.node == context_.get_self();
-    const MembershipVersion version =
-        is_retired ? retirement->predecessor.version
-                   : placement.get_assignment_version(slot, context_.get_self());
-    const bool is_successor =
-        retirement != nullptr &&
-        placement.find_log_replica(slot, context_.get_self()) == retirement->replica_index;
+    MembershipVersion version = placement.get_assignment_version(slot, context_.get_self());
+    bool is_retired = false;
+    bool is_successor = false;
+    for (const auto& [replica_index, predecessor] : placement.get_group(slot).get_retirements()) {
+      is_successor |= placement.find_log_replica(slot, context_.get_self()) == replica_index;
+      if (predecessor.node != context_.get_self()) continue;
+      is_retired = true;
+      version = predecessor.version;
+    }
     ReplayedLog log = std::exchange(replayed_logs_.at(slot), {});
     if (log.state.assignment_version != version) log = {.state = {.assignment_version = version}};
     if (logs_.contains(slot) && logs_.at(slot)->get_assignment_version() != version) {

@@ -184,7 +184,7 @@ TEST_F(RetirementPlannerTest, FailedSuccessorExchangesRolesWithTheRetiredNode) {
   set_state(0, State::kReady);
   ASSERT_TRUE(run_step());
   EXPECT_EQ(membership_.groups[0].replicas[0], (Assignment{NodeId{0}, membership_.version}));
-  EXPECT_THAT(membership_.groups[0].find_retirement(), testing::Pointee(Retirement{0, successor}));
+  EXPECT_THAT(membership_.groups[0].find_retirement(0), testing::Pointee(Retirement{0, successor}));
   EXPECT_THAT(count_groups({0, 6}), Each(16));
 }
 
@@ -197,6 +197,31 @@ TEST_F(RetirementPlannerTest, RepairOfTwoFailedNodesWaitsForTheOperator) {
   membership_.find_member(NodeId{6})->is_draining = true;
   run_to_completion();
   EXPECT_THAT(count_groups({0, 6, 9}), ElementsAre(0, 0, 16));
+}
+
+TEST_F(RetirementPlannerTest, TwoFailedNodesDoNotBlockTheRepairOfAnotherReplica) {
+  add_node(9);
+  for (const std::uint16_t index : {0, 3, 6}) {
+    set_state(index, State::kFailed);
+  }
+  run_to_completion();
+  EXPECT_THAT(count_groups({0, 3, 6, 9}), ElementsAre(16, 0, 16, 16));
+}
+
+TEST_F(RetirementPlannerTest, ReturnOfTheRetiredNodeKeepsAConcurrentRepair) {
+  add_node(9);
+  for (const std::uint16_t index : {0, 3, 6}) {
+    set_state(index, State::kFailed);
+  }
+  ASSERT_TRUE(run_step());
+  set_state(9, State::kUnready);
+  set_state(0, State::kReady);
+  ASSERT_TRUE(run_step());
+  EXPECT_THAT(membership_.groups[0].get_non_voters(), ElementsAre(NodeId{9}, NodeId{6}));
+
+  set_state(9, State::kReady);
+  run_to_completion();
+  EXPECT_THAT(count_groups({0, 3, 6, 9}), ElementsAre(16, 0, 0, 16));
 }
 
 TEST_F(RetirementPlannerTest, FailedSuccessorIsReplacedOnlyWithFourReadyPeers) {

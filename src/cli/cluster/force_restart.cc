@@ -59,9 +59,9 @@ Result<std::vector<Participant>> call_participants(const ClusterConfig& config,
 // A halted node does not answer, and a promoted one only after its retired node has (M3).
 bool may_withhold_replies(const Participant& participant) {
   const auto is_promoted_in = [&](const ReplicaGroup& group) {
-    const Retirement* const retirement = group.find_retirement();
-    return retirement != nullptr &&
-           group.replicas.at(retirement->replica_index).node == participant.node.id;
+    return std::ranges::any_of(group.get_retirements(), [&](const Retirement& retirement) {
+      return group.replicas.at(retirement.replica_index).node == participant.node.id;
+    });
   };
   return participant.report.shows_loss ||
          std::ranges::any_of(participant.report.membership.groups, is_promoted_in);

@@ -73,11 +73,21 @@ std::map<std::pair<std::string, std::string>, std::size_t> count_moves(
   for (const ReplicaGroup& group : membership.groups) {
     if (const ReplicaMove* const move = group.find_move()) {
       count_move(group.replicas.at(move->replica_index).node, move->learner);
-    } else if (const Retirement* const retirement = group.find_retirement()) {
-      count_move(retirement->predecessor.node, group.replicas.at(retirement->replica_index).node);
+    }
+    for (const Retirement& retirement : group.get_retirements()) {
+      count_move(retirement.predecessor.node, group.replicas.at(retirement.replica_index).node);
     }
   }
   return counts;
+}
+
+// A replica that is not up can still vote for a writer that reaches it.
+std::string describe_missing_quorum(const ClusterStatus& status) {
+  const auto writer = std::ranges::find_if(status.nodes, [](const NodeStatus& entry) {
+    return entry.node.role == NodeRole::kWriter && entry.state == NodeState::kUp;
+  });
+  if (writer == status.nodes.end()) return ": no write quorum";
+  return fmt::format(", but {} had a write quorum 2 s ago", writer->node.name);
 }
 
 bool is_draining(const Membership& membership, NodeId node) {
@@ -240,9 +250,9 @@ std::string format_status_table(const ClusterStatus& status) {
   text += '\n';
   for (std::size_t up_count = 0; up_count <= kReplicaCount; ++up_count) {
     if (status.segment_counts.at(up_count) == 0) continue;
-    text +=
-        fmt::format("{} segments with {} of {} replicas up{}\n", status.segment_counts.at(up_count),
-                    up_count, kReplicaCount, up_count < kQuorum ? ": no write quorum" : "");
+    text += fmt::format("{} segments with {} of {} replicas up{}\n",
+                        status.segment_counts.at(up_count), up_count, kReplicaCount,
+                        up_count < kQuorum ? describe_missing_quorum(status) : "");
   }
   for (const auto& [nodes, count] : count_moves(status.membership)) {
     text += fmt::format("{} replicas moving from {} to {}\n", count, nodes.first, nodes.second);

@@ -28,9 +28,9 @@ NodeSet FaultBudget::get_lost_nodes() {
   NodeSet retired_nodes;
   NodeSet successors;
   for (const ReplicaGroup& group : cluster_.get_placement().get_membership().groups) {
-    if (const Retirement* const retirement = group.find_retirement()) {
-      retired_nodes.set(get_node_index(retirement->predecessor.node));
-      successors.set(get_node_index(group.replicas.at(retirement->replica_index).node));
+    for (const Retirement& retirement : group.get_retirements()) {
+      retired_nodes.set(get_node_index(retirement.predecessor.node));
+      successors.set(get_node_index(group.replicas.at(retirement.replica_index).node));
     }
   }
   for (const NodeId node : cluster_.get_storage_nodes()) {

@@ -134,5 +134,64 @@ TEST_F(FailedSuccessorTest, DeadSuccessorIsReplaced) {
   EXPECT_EQ(get_replica(), spare_node);
 }
 
+// The nodes that return after the concurrent promotion, and those that then lose their disks.
+using ConcurrentRepairFaults = std::tuple<Nodes, Nodes>;
+
+const NodeId kZonePeer = get_storage_id(3);
+const NodeId kSpareNode = get_storage_id(9);
+const Nodes kFailedZone = {kOldNode, kNewNode, kZonePeer};
+
+// The zone of the move is paused, and the spare node has just replaced its other replica.
+class ConcurrentRepairTest : public FailedSuccessorTest,
+                             public testing::WithParamInterface<ConcurrentRepairFaults> {
+ protected:
+  void SetUp() override {
+    FailedSuccessorTest::SetUp();
+    commit(kWriterB, plan_increment({kX}));
+    promote_new_node();
+    set_nodes_paused(kFailedZone, true);
+    ASSERT_EQ(add_spare_node(), kSpareNode);
+    commit(kWriterB, plan_increment({kX}));
+    wait_until([&] { return get_group().get_retirements().size() == 2; });
+  }
+
+  const ReplicaGroup& get_group() { return get_cluster().get_placement().get_group(1); }
+
+  void set_nodes_paused(const Nodes& nodes, bool is_paused) {
+    for (const NodeId node : nodes) {
+      set_paused(node, is_paused);
+    }
+  }
+};
+
+TEST_F(ConcurrentRepairTest, RepairedGroupCommitsWithoutAnotherNode) {
+  wait_until([&] { return !get_group().has_node(kZonePeer); });
+  EXPECT_TRUE(get_group().has_node(kOldNode));
+  crash({kLastPeers.front()});
+  commit(kWriterB, plan_increment({kX}));
+  EXPECT_EQ(read_number(kWriterB, kX), 3);
+  set_nodes_paused(kFailedZone, false);
+}
+
+TEST_P(ConcurrentRepairTest, ThreeLostDisksLoseNoCommit) {
+  const auto& [returning_nodes, lost_nodes] = GetParam();
+  set_nodes_paused(returning_nodes, false);
+  crash(get_cluster().get_writers());
+  wipe(lost_nodes);
+  restart(lost_nodes);
+  restart({kWriterA, kWriterB});
+  run_for(5s);
+  set_nodes_paused(kFailedZone, false);
+  commit(kWriterB, plan_increment({kX}));
+  EXPECT_EQ(read_number(kWriterB, kX), 3);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Faults, ConcurrentRepairTest,
+    testing::Combine(testing::Values(Nodes(), Nodes{kOldNode}, Nodes{kNewNode}, Nodes{kZonePeer},
+                                     kFailedZone),
+                     testing::Values(select_storage({1, 2, 4}), select_storage({1, 2, 9}),
+                                     select_storage({1, 6, 9}), select_storage({0, 1, 3}))));
+
 }  // namespace
 }  // namespace quorate::simulation

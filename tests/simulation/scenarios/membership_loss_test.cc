@@ -65,7 +65,7 @@ std::vector<MoveStep> get_move_steps() {
                                   }),
           make_step<LogStatusReport>("Active"),
           make_step<MembershipNotice>("PredecessorReleased", [](const MembershipNotice& notice) {
-            return is_promoted(notice) && !notice.membership.groups.front().find_non_voter();
+            return is_promoted(notice) && notice.membership.groups.front().get_non_voters().empty();
           })};
 }
 

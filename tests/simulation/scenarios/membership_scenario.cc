@@ -53,7 +53,7 @@ void MembershipScenario::promote_and_retain(NodeId source, NodeId learner) {
 
 void MembershipScenario::release_retired_nodes() {
   for (ReplicaGroup& group : membership_.groups) {
-    if (group.find_retirement() != nullptr) group.transition = {};
+    if (!group.get_retirements().empty()) group.transition = {};
   }
 }
 

@@ -198,7 +198,7 @@ TEST_F(MembershipTest, RetiredNodeIsReleasedOnlyOnceItsSuccessorHasRecovered) {
   wait_until([&] { return is_promoted(kLearner); });
   const RuleId no_fence = drop<SyncReply>(kAnyNode, {kLearner});
   const auto is_released = [&] {
-    return get_cluster().get_placement().find_retirement(0) == nullptr;
+    return get_cluster().get_placement().get_group(0).get_retirements().empty();
   };
   run_for(3s);
   EXPECT_FALSE(is_released());

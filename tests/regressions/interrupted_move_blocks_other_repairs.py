@@ -3,8 +3,6 @@
 Zone a (storage-1, -4 and -7) dies just after the first promotion of a drain. Two new
 nodes join the zone, but its third node, which has no part in that move, is never replaced.
 --control kills the zone one version earlier, before the promotion.
-
-Depends on timing.
 """
 import argparse
 import os
