@@ -18,7 +18,7 @@ The marker file lists the archives, and each keeps its hold.
 
 ## Cost
 
-None. The upgrade itself has [a limit](new-restored-archive-holds.md).
+None. The upgrade itself has [a cost](new-restored-archive-holds.md).
 
 ## Test
 

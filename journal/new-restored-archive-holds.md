@@ -16,12 +16,14 @@ replaced its hold.
 
 ## Fix
 
-A restored hold is not reported. That of unknown archives ends 5 s after the first archiver's contact.
+A restored hold is not reported. That of unknown archives at first ended 5 s after the first archiver's contact,
+which gave a second repository a gap if its archiver started later (BAK4). It lasts 30 minutes again, now that
+[a hold's WAL is bounded](new-backup-lets-wal-exceed-retention.md).
 
 ## Cost
 
-At the upgrade, a second repository whose archiver starts later gets a gap, as after any restart of commit
-`9e4685c`. After a full restart, a new node learns of a hold only once the archiver has reached some node.
+For 30 minutes after the upgrade, each node keeps up to `log_retention_mb` of entries.
+After a full restart, a new node learns of a hold only once the archiver has reached some node.
 
 ## Test
 

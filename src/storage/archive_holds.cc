@@ -16,8 +16,6 @@ constexpr Duration kSilentArchiverAge = std::chrono::seconds(2);
 // The delay of a report makes its hold appear younger. Without this margin, the nodes would renew
 // each other's holds forever.
 constexpr Duration kAgeMargin = std::chrono::seconds(10);
-// Every running archiver reaches a node within this time of the first.
-constexpr Duration kUnknownHoldTimeout = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -25,10 +23,6 @@ void ArchiveHolds::renew_hold(std::uint64_t archive_id, const Snapshot& archived
                               MonotonicTime now) {
   holds_[archive_id] = {archived, now};
   restored_holds_.erase(archive_id);
-  if (const auto unknown = restored_holds_.find(kUnknownArchiveId);
-      unknown != restored_holds_.end()) {
-    unknown->second = std::min(unknown->second, now + kUnknownHoldTimeout);
-  }
 }
 
 void ArchiveHolds::restore_hold(std::uint64_t archive_id, MonotonicTime now) {

@@ -12,7 +12,7 @@ namespace quorate {
 // each other, because a log can move to a node that an archiver has never reached.
 class ArchiveHolds {
  public:
-  // Stands for archives whose ids are unknown. Its hold ends shortly after the first renew_hold.
+  // Stands for archives whose ids are unknown. No archiver replaces its hold.
   static constexpr std::uint64_t kUnknownArchiveId = 0;
 
   void renew_hold(std::uint64_t archive_id, const Snapshot& archived, MonotonicTime now);

@@ -37,16 +37,16 @@ TEST(ArchiveHoldsTest, RestoredHoldIsKeptButReportedOnlyWithAKnownAge) {
   EXPECT_EQ(holds.create_reports(now).at(0).age_microseconds, report.age_microseconds);
 }
 
-TEST(ArchiveHoldsTest, HoldOfUnknownArchivesEndsShortlyAfterTheFirstRenewal) {
+TEST(ArchiveHoldsTest, HoldOfUnknownArchivesLasts30MinutesDespiteARenewal) {
   const MonotonicTime renewal_time(minutes(100));
   const Snapshot archived{{7}};
   ArchiveHolds holds;
   holds.restore_hold(ArchiveHolds::kUnknownArchiveId, renewal_time - minutes(20));
   holds.renew_hold(/*archive_id=*/1, archived, renewal_time);
-  holds.remove_expired_holds(renewal_time + seconds(4));
+  holds.remove_expired_holds(renewal_time + minutes(9));
   EXPECT_EQ(holds.get_archived_entries(), Snapshot());
-  holds.renew_hold(/*archive_id=*/1, archived, renewal_time + seconds(4));
-  holds.remove_expired_holds(renewal_time + seconds(6));
+  holds.renew_hold(/*archive_id=*/1, archived, renewal_time + minutes(9));
+  holds.remove_expired_holds(renewal_time + minutes(11));
   EXPECT_EQ(holds.get_archived_entries(), archived);
 }
 
