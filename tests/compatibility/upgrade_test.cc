@@ -1,6 +1,7 @@
 // Opens what each release stored. create_fixture describes the contents of a fixture.
 
 #include "cli/cluster/init.h"
+#include "cli/repository/repository_status.h"
 #include "node/cluster_file.h"
 #include "tests/cluster/cluster_fixture.h"
 #include "tests/support/wait.h"
@@ -136,12 +137,12 @@ TEST_P(ReleasedRepositoryTest, AcceptsABackupOfTheUpgradedCluster) {
 
 TEST_P(ReleasedRepositoryTest, FirstBackupAfterTheUpgradeIsFull) {
   ASSERT_NO_FATAL_FAILURE(start_released_cluster());
-  for (const char* const expected : {"starting full backup 3", "starting incremental backup 4"}) {
-    EXPECT_THAT(
-        run_quorate({"backup", "--data-dir", cluster_.get_directory(), "--repository", repository_})
-            .value(),
-        testing::HasSubstr(expected));
+  for (int backup_count = 0; backup_count < 2; ++backup_count) {
+    ASSERT_TRUE(is_success(run_quorate(
+        {"backup", "--data-dir", cluster_.get_directory(), "--repository", repository_})));
   }
+  EXPECT_THAT(format_backup_table(Repository(repository_)).value(),
+              testing::ContainsRegex("\n3 +full .*\n4 +incremental "));
 }
 
 INSTANTIATE_TEST_SUITE_P(Releases, ReleasedRepositoryTest, testing::Values("9e4685c"));

@@ -10,7 +10,7 @@ namespace {
 
 using Clock = SourceScheduler::Clock;
 
-constexpr Duration kScanTimeout = std::chrono::seconds(10);
+constexpr Duration kMaxScanTimeout = std::chrono::seconds(160);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(10);
 constexpr auto kProgressTimeout = std::chrono::minutes(5);
 // A file ends at either limit, so that an interrupted incremental backup loses little too.
@@ -33,10 +33,14 @@ Result<ReadPagesReply> read_pages(BackupJob& job, ControlClient& client, PageId 
       continue;
     }
     std::this_thread::sleep_until(scan->start_time);
-    auto reports = client.call_nodes({{scan->node, {.backup = request}}}, kScanTimeout);
+    Duration timeout = job.scan_timeout;
+    auto reports = client.call_nodes({{scan->node, {.backup = request}}}, timeout);
     Result<ReadPagesReply> reply = take_reply<ReadPagesReply>(scan->node, reports.front());
     job.scheduler.finish_scan(*scan, reply.has_value(), Clock::now());
     if (reply) return reply;
+    if (Clock::now() >= scan->start_time + timeout) {
+      job.scan_timeout.compare_exchange_strong(timeout, std::min(2 * timeout, kMaxScanTimeout));
+    }
     cause = reply.error()->message;
     client.sleep_for(kRetryDelay);
   }

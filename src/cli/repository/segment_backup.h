@@ -16,6 +16,8 @@ struct BackupJob {
   BackupStart start;
   Credentials credentials;
   SourceScheduler scheduler;
+  // Doubles when a scan exceeds it, because all scans can share one slow link.
+  std::atomic<Duration> scan_timeout{std::chrono::seconds(10)};
   std::atomic<std::uint64_t> scanned_bytes = 0;
   std::atomic<std::uint64_t> reused_file_count = 0;
 };

@@ -61,6 +61,7 @@ class VolumeBackup {
     }
     state = TRY(wait_for_archive(manifest.consistent_time, manifest.required));
     TRY(check_for_gap(job.start, state));
+    TRY(confirm_history(state));
     // If it is the cluster's time that is wrong, the pages can hold commits with later times that
     // the archive has never seen.
     if (!client_.is_clock_lead_confirmed()) {
@@ -83,13 +84,16 @@ class VolumeBackup {
     TRY(wait_for_status({}));
     BackupStart start{.backup_id = generate_id(),
                       .archive = TRY(wait_for_archive(client_.get_cluster_time(), {}))};
+    TRY(confirm_history(start.archive));
     Result<BackupStart> interrupted = read_record<BackupStart>(repository_.get_start_path(number));
     const bool is_full = options_.is_full || number == 1 || (interrupted && !interrupted->since);
     if (!is_full) {
       Result<BackupChain> chain = load_backup_chain(repository_, start.archive.volume, number - 1);
       if (!chain) chain.error()->message += "; take a backup with --full";
       const LogHeaders previous = TRY(chain).back().manifest.start.archive.last_headers;
-      if (has_epoch_ids(chain->front().manifest) && TRY(is_in_history(previous))) {
+      // B2: the nodes remember a limited number of epochs.
+      if (has_epoch_ids(chain->front().manifest) &&
+          TRY(match_history(previous)) == HistoryMatch::kSame) {
         start.since = get_closure(previous);
       }
     }
@@ -116,13 +120,30 @@ class VolumeBackup {
     return status;
   }
 
-  // B2: the nodes remember a limited number of epochs.
-  Result<bool> is_in_history(const LogHeaders& entries) {
+  // Returns kOther if any log does, and kSame if all do.
+  Result<HistoryMatch> match_history(const LogHeaders& entries) {
     const VolumeStatus status = TRY(wait_for_status(entries));
-    for (Slot slot = 0; slot < kSlotCount; ++slot) {
-      if (status.get_match(slot) != HistoryMatch::kSame) return false;
+    HistoryMatch match = HistoryMatch::kSame;
+    for (Slot slot = 0; slot < kSlotCount && match != HistoryMatch::kOther; ++slot) {
+      if (status.get_match(slot) != HistoryMatch::kSame) match = status.get_match(slot);
     }
-    return true;
+    return match;
+  }
+
+  // B6: the archiver can be another process, and follow a copy of this cluster.
+  Result<void> confirm_history(const ArchiveState& state) {
+    for (const auto deadline = Clock::now() + kArchiveTimeout; Clock::now() < deadline;
+         client_.get_control().sleep_for(kPollInterval)) {
+      TRY(check_for_stop(stop_));
+      const HistoryMatch match = TRY(match_history(state.last_headers));
+      if (match == HistoryMatch::kSame) return {};
+      if (match == HistoryMatch::kOther) break;
+    }
+    return make_error(
+        ErrorCode::kObjectNotInPrerequisiteState,
+        "the cluster lacks the last entries of the archive in {}, so one is of a copy "
+        "of the other's disks; use a new repository",
+        repository_.get_path().native());
   }
 
   // A gap, a damaged log file or a commit time in the future would make every attempt fail.
