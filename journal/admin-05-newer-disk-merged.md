@@ -37,4 +37,5 @@ bytes instead of about 3. The effect on throughput is unmeasured.
 ## Test
 
 `RestartedHistoryTest.ColdStartChangesNoIntactDisk` and `ForeignDiskTest`. The simulator found no false
-conflict in 4,000 seeds.
+conflict in 4,000 seeds. `LogHistoryTest.EpochWithTwoIdsConflictsAfterManyEpochs` and
+`EpochWithAnyTwoRandomNumbersConflicts` are expected failures for what remains.

@@ -29,6 +29,13 @@ Result<ReadPagesReply> create_pages_reply(PageScan scan, const Snapshot& since) 
   return ReadPagesReply{PageBlock::compress_value(pages), scan.range.last, scan.byte_count};
 }
 
+// E4. A retired log makes no comparison, so that of the pages stands in.
+const CommitLog* find_confirmed_log(const StorageNode& node, Slot slot) {
+  const bool is_confirmed =
+      node.get_logs().is_history_confirmed(slot).value_or(node.are_pages_trusted());
+  return is_confirmed ? node.get_logs().find_entries(slot) : nullptr;
+}
+
 HistoryMatch match_history(const CommitLog& log, const EntryHeader& entry) {
   const LogHistory& history = log.get_history();
   if (history.conflicts_with(make_entry_history(entry.position, entry.low_water_mark))) {
@@ -104,7 +111,7 @@ Result<BackupReply> BackupSource::create_reply(const DescribeVolumeRequest& requ
   }
   const auto durable_positions = node_.get_logs().get_durable_positions();
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
-    const CommitLog* const log = node_.get_logs().find_entries(slot);
+    const CommitLog* const log = find_confirmed_log(node_, slot);
     if (log == nullptr) continue;
     description.logs.at(slot) = {.base_index = log->get_base().position.index,
                                  .last_chosen = log->get_header(log->get_chosen().index),
@@ -119,7 +126,7 @@ Result<BackupReply> BackupSource::create_reply(const ReadLogsRequest& request) {
   EntriesBySlot entries;
   std::size_t byte_count = 0;
   for (Slot slot = 0; slot < kSlotCount && byte_count < kEntryBytesPerReply; ++slot) {
-    const CommitLog* const log = node_.get_logs().find_entries(slot);
+    const CommitLog* const log = find_confirmed_log(node_, slot);
     const std::optional<EntryHeader>& previous = request.previous.at(slot);
     if (!previous) continue;
     if (log == nullptr || node_.get_logs().may_be_foreign(slot) ||
@@ -136,6 +143,10 @@ Result<BackupReply> BackupSource::create_reply(const ReadLogsRequest& request) {
 
 Result<BackupReply> BackupSource::create_reply(const ReadPagesRequest& request) {
   TRY(check_history(request.history_id));
+  if (!node_.are_pages_trusted()) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the node has not compared its history with its peers'");
+  }
   PageDatabase& database = node_.get_database();
   const SegmentId segment = get_segment(request.first_page);
   if (!node_.are_pages_verified() || !database.get_checkpoint().is_complete(segment) ||

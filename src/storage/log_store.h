@@ -37,6 +37,12 @@ class LogStore {
   // These return nullptr if this node does not hold the log in that role.
   [[nodiscard]] LogReplica* find_replica(Slot slot);
   [[nodiscard]] RetiredLog* find_retired_log(Slot slot);
+  // See LogRestart::is_history_confirmed. Returns nothing if this node is no replica of the log.
+  [[nodiscard]] std::optional<bool> is_history_confirmed(Slot slot) const {
+    const auto replica = replicas_.find(slot);
+    if (replica == replicas_.end()) return std::nullopt;
+    return replica->second.get_restart().is_history_confirmed();
+  }
   // Returns nullptr if this node holds the log in neither role.
   [[nodiscard]] const CommitLog* find_entries(Slot slot) const {
     return logs_.contains(slot) ? &logs_.at(slot)->get_entries() : nullptr;

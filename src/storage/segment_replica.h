@@ -27,6 +27,9 @@ class SegmentReplica final : private LogConsumer {
   [[nodiscard]] bool is_serving_pages() const {
     return is_voting() && !is_missing_pages() && legacy_check_.is_passed();
   }
+  [[nodiscard]] bool are_pages_trusted() const {
+    return is_history_confirmed() && legacy_check_.is_passed();
+  }
   [[nodiscard]] const LegacyPageCheck& get_legacy_check() const { return legacy_check_; }
 
   // Returns whether four replicas of every log have recently answered a sync_logs round.
@@ -100,9 +103,6 @@ class SegmentReplica final : private LogConsumer {
 
   // Returns whether a sync_logs round has shown that the page store has the logs' history (E4).
   [[nodiscard]] bool is_history_confirmed() const { return previous_targets_.has_value(); }
-  [[nodiscard]] bool are_pages_trusted() const {
-    return is_history_confirmed() && legacy_check_.is_passed();
-  }
   void handle_targets(const SyncTargets& targets);
   void apply_attempt(Slot slot, LogPosition position, const AttemptRecords& attempt);
   void advance(Slot slot, const LogProgress& progress);

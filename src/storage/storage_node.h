@@ -74,6 +74,11 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
     return segments_ && segments_->get_legacy_check().is_passed();
   }
 
+  // Also requires a comparison of their history with the logs' (E4).
+  [[nodiscard]] bool are_pages_trusted() const {
+    return segments_ && segments_->are_pages_trusted();
+  }
+
   [[nodiscard]] StorageStatus get_status() const;
   [[nodiscard]] const Placement& get_placement() const { return context_.get_placement(); }
   [[nodiscard]] const HistoryGuard& get_history_guard() const {

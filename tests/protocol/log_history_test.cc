@@ -1,5 +1,6 @@
 #include "protocol/log_history.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace quorate {
@@ -32,6 +33,22 @@ TEST(LogHistoryTest, ChosenEntryWithTwoEpochsConflicts) {
 
 TEST(LogHistoryTest, EpochWithTwoIdsConflicts) {
   EXPECT_TRUE(make_history({1, 1}, 2, 7).conflicts_with(make_history({1}, 0, 8)));
+}
+
+// An expected failure: the comparison covers the last 16,384 epochs.
+TEST(LogHistoryTest, EpochWithTwoIdsConflictsAfterManyEpochs) {
+  LogHistory history = make_history({1}, 1, 7);
+  for (Epoch epoch = 2; epoch <= 16'385; ++epoch) {
+    history.append_entry({.position = {epoch, epoch}, .low_water_mark = make_first_sequence(7)});
+  }
+  const bool has_conflict = history.conflicts_with(make_history({1}, 1, 8));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_conflict), "has_conflict");
+}
+
+// An expected failure: there are 65,534 epoch ids.
+TEST(LogHistoryTest, EpochWithAnyTwoRandomNumbersConflicts) {
+  const bool has_conflict = make_history({1}, 1, 7).conflicts_with(make_history({1}, 1, 65'541));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_conflict), "has_conflict");
 }
 
 TEST(LogHistoryTest, EntryOfAnEndedEpochProvesNothing) {

@@ -30,6 +30,16 @@ Result<LogPosition> find_target(const std::vector<DescribedNode>& nodes, Slot sl
   return positions[kReplicaCount - kQuorum];
 }
 
+// A replica is absent if the cluster file lacks its node, or if it has just started.
+bool has_every_replica(const std::vector<DescribedNode>& nodes, Slot slot) {
+  const ReplicaGroup& group = nodes.front().description.membership.groups.at(slot);
+  return std::ranges::all_of(group.replicas, [&](const Assignment& replica) {
+    return std::ranges::any_of(nodes, [&](const DescribedNode& described) {
+      return described.node.id == replica.node && described.description.logs.at(slot);
+    });
+  });
+}
+
 }  // namespace
 
 HistoryMatch VolumeStatus::get_match(Slot slot) const {
@@ -93,6 +103,7 @@ Result<VolumeStatus> VolumeClient::query_status(const std::optional<ArchiveHold>
   status.has_every_node = status.nodes.size() == calls.size();
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     status.targets.at(slot) = TRY(find_target(status.nodes, slot, last_error));
+    status.has_every_node &= has_every_replica(status.nodes, slot);
   }
   limit_start_time(
       status, std::chrono::ceil<Duration>(std::chrono::steady_clock::now() - query_start_time));
