@@ -211,7 +211,8 @@ Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& optio
 // help.
 bool Runner::can_follow_winner(const RetryState& retry_state, const Outcome& outcome) const {
   const UndecidedPages& undecided = writer_.get_pipeline().get_undecided();
-  return retry_state.kind == TurnKind::kShared && outcome.kind == Outcome::Kind::kAborted &&
+  return retry_state.kind == TurnKind::kShared && retry_state.reserved_pages.empty() &&
+         outcome.kind == Outcome::Kind::kAborted &&
          outcome.reason.conflicting_slot == writer_.get_slot() &&
          undecided.find_newest_write(outcome.reason.page) != nullptr &&
          undecided.find_newest_write(outcome.reason.page) ==

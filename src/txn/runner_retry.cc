@@ -79,7 +79,7 @@ bool Runner::add_lost_pages(RetryState& retry_state, const Outcome& outcome) con
   if (lost_pages.empty()) return false;
   std::vector<PageId>& pages = retry_state.pages;
   // Younger transactions would otherwise change them while the placement waits for another page.
-  if (outcome.kind == Outcome::Kind::kBlocked && !retry_state.reserved_pages.empty()) {
+  if (!retry_state.reserved_pages.empty()) {
     retry_state.kind = TurnKind::kExclusive;
     std::ranges::copy(retry_state.reserved_pages, std::back_inserter(pages));
   }
