@@ -11,6 +11,7 @@ namespace {
 
 Result<void> execute_interruptibly(SessionState& state, absl::FunctionRef<Result<void>()> execute) {
   state.is_executing = true;
+  state.has_open_pipeline = false;
   Result<void> result = execute();
   state.is_executing = false;
   state.timer.stop();
@@ -66,11 +67,14 @@ Result<void> Session::execute_query(std::string_view sql) {
 }
 
 Result<void> Session::execute_batch(std::span<const Request> requests, BatchEnd end) {
-  return execute_interruptibly(*state_,
-                               [&] { return execute_extended_query(*state_, requests, end); });
+  TRY(execute_interruptibly(*state_,
+                            [&] { return execute_extended_query(*state_, requests, end); }));
+  state_->has_open_pipeline = end == BatchEnd::kFlush;
+  return {};
 }
 
 void Session::fail_transaction() {
+  state_->has_open_pipeline = false;
   state_->transactions.fail(/*has_lost=*/false);
   state_->activity.record_idle();
 }
@@ -100,7 +104,7 @@ std::optional<IdleTimeout> Session::get_idle_timeout() const {
   const bool is_idle = get_transaction_status() == TransactionStatus::kIdle;
   const Duration duration =
       is_idle ? values.idle_session_timeout : values.idle_in_transaction_timeout;
-  if (duration == Duration::zero()) return std::nullopt;
+  if (duration == Duration::zero() || state_->has_open_pipeline) return std::nullopt;
   return IdleTimeout{duration, make_error(is_idle ? ErrorCode::kIdleSessionTimeout
                                                   : ErrorCode::kIdleInTransactionTimeout,
                                           "terminating connection due to {} timeout",

@@ -35,6 +35,8 @@ struct SessionState {
   StatementTimer timer;
   bool is_executing = false;
   bool is_interrupted = false;
+  // Requests have succeeded, and their Sync has not arrived.
+  bool has_open_pipeline = false;
   // Declared last, so that no signal reaches a session that is being destroyed.
   ActivityTracker activity;
 };
