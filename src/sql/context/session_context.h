@@ -9,6 +9,7 @@
 
 #include "sql/catalog/catalog_cache.h"
 #include "sql/catalog/statement_context.h"
+#include "sql/context/cursor_description.h"
 #include "sql/context/name_resolver.h"
 #include "sql/context/result_sink.h"
 #include "sql/context/sequence_cache.h"
@@ -120,6 +121,7 @@ class SessionContext final : public StatementContext {
   TransactionState transaction_state;
   // See SessionOptions.
   const std::function<void(const Error&)> close_connection;
+  std::function<std::vector<CursorDescription>()> list_cursors;
 
  private:
   [[nodiscard]] SearchPath resolve_search_path() const;

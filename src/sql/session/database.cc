@@ -1,6 +1,7 @@
 #include "sql/session/database.h"
 
 #include "sql/builtins/activity_objects.h"
+#include "sql/builtins/cursor_table.h"
 #include "sql/builtins/lock_objects.h"
 #include "sql/builtins/session_functions.h"
 #include "sql/context/session_context.h"
@@ -28,6 +29,7 @@ Database::Database(EventLoop& loop, TransactionManager& transaction_manager,
   add_monitoring_tables(state_->system_objects, transaction_manager);
   add_session_objects(state_->system_objects);
   add_activity_objects(state_->system_objects);
+  add_cursor_table(state_->system_objects);
   add_lock_objects(state_->system_objects);
   add_verification_functions(state_->system_objects);
 }

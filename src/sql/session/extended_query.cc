@@ -167,6 +167,7 @@ class ExtendedQuery final : public Batch {
     const std::shared_ptr<Portal> portal =
         TRY(session_.portals.create_portal(request.portal_name, std::move(statement)));
     portal->commits_at_sync = true;
+    portal->creation_time = context_.evaluation.statement_timestamp;
     portal->result_formats.assign(request.result_formats.begin(), request.result_formats.end());
     if (Result<void> result = bind_parameters(request, types, *portal); !result) {
       session_.portals.close_portal(request.portal_name);

@@ -38,6 +38,19 @@ Result<std::shared_ptr<Portal>> PortalSet::get_portal(std::string_view name) {
   return make_error(ErrorCode::kInvalidCursorName, R"(cursor "{}" does not exist)", name);
 }
 
+std::vector<CursorDescription> PortalSet::list_cursors() const {
+  std::vector<CursorDescription> cursors;
+  for (const Map* portals : {&named_, &held_}) {
+    for (const auto& [name, portal] : *portals) {
+      cursors.push_back({.name = name,
+                         .statement = *portal->statement->get_parsed().get_source(),
+                         .is_holdable = portal->is_holdable,
+                         .creation_time = portal->creation_time});
+    }
+  }
+  return cursors;
+}
+
 void PortalSet::close_portal(std::string_view name) {
   if (name.empty()) {
     unnamed_.rows.close();

@@ -50,6 +50,8 @@ struct Portal {
   bool is_holdable = false;
   // The number of portals that the session created before this one.
   std::uint64_t creation_index = 0;
+  // The statement timestamp of its Bind or DECLARE.
+  std::int64_t creation_time = 0;
   // Set, with columns, from StatementExecutor::plan_portal until the portal starts.
   std::shared_ptr<CachedPlan> plan;
   // Set, with plan, by StatementExecutor::try_defer_portal. Outlives rows.
@@ -73,6 +75,8 @@ class PortalSet {
 
   // Fails with kInvalidCursorName.
   [[nodiscard]] Result<std::shared_ptr<Portal>> get_portal(std::string_view name);
+
+  [[nodiscard]] std::vector<CursorDescription> list_cursors() const;
 
   void close_portal(std::string_view name);
   void close_named_portals();

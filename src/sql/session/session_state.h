@@ -16,7 +16,9 @@ struct SessionState {
                                      "canceling statement due to statement timeout")
                               .value());
               }),
-        activity(context, options, std::bind_front(&SessionState::handle_signal, this)) {}
+        activity(context, options, std::bind_front(&SessionState::handle_signal, this)) {
+    context.list_cursors = [this] { return portals.list_cursors(); };
+  }
 
   // Makes the current batch, if there is one, fail with error.
   void interrupt(const Error& error) {

@@ -203,6 +203,7 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::DeclareCursor& 
   }
   const std::shared_ptr<Portal> cursor =
       TRY(portals_.create_portal(statement.name, portal.statement));
+  cursor->creation_time = context_.evaluation.statement_timestamp;
   cursor->parameters = portal.parameters;
   if (statement.is_holdable || !TRY(try_defer_portal(*cursor))) {
     cursor->tag = TRY(start_query(cursor->statement, cursor->parameters, *cursor));

@@ -190,6 +190,17 @@ TEST_F(ExtendedQueryTest, SerializableCommitValidatesTheReadsOfADeferredCursor) 
   EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("ERROR 40001"));
 }
 
+TEST_F(ExtendedQueryTest, ListsTheOpenCursorsAndPortals) {
+  const std::string query = "SELECT name, statement, is_holdable FROM pg_cursors ORDER BY name";
+  session_.run_statements("DECLARE c CURSOR WITH HOLD FOR SELECT");
+  session_.run_statements("BEGIN");
+  session_.execute_batch({ParseRequest{.sql = "TABLE parcels"}, BindRequest{.portal_name = "p"}});
+  EXPECT_THAT(session_.select_rows(query),
+              has_responses("c|DECLARE c CURSOR WITH HOLD FOR SELECT|t", "p|TABLE parcels|f"));
+  session_.run_statements("COMMIT; CLOSE c");
+  EXPECT_THAT(session_.select_rows(query), has_responses());
+}
+
 TEST_F(ExtendedQueryTest, DiscardAllMustBeAloneInItsTransaction) {
   for (const char* sql : {"SELECT 1; DISCARD ALL", "DISCARD ALL; SELECT 1"}) {
     EXPECT_EQ(session_.execute_query(sql).back(), "ERROR 25001") << sql;
