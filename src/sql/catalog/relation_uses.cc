@@ -20,7 +20,7 @@ Result<void> lock_view_guard(Transaction& transaction, ObjectId view_id) {
 }
 
 Result<void> record_relation_read(StatementContext& context, ObjectId relation_id,
-                                  bool validates_views) {
+                                  std::optional<ReadMode> guard_mode) {
   std::set<ObjectId> visited_view_ids;
   for (absl::InlinedVector<ObjectId, 8> pending_ids = {relation_id}; !pending_ids.empty();) {
     const CatalogObject* object = context.catalog->find_any_object(pending_ids.back());
@@ -29,8 +29,7 @@ Result<void> record_relation_read(StatementContext& context, ObjectId relation_i
       context.used_trees.record_read(*table, table->get_clustered_index());
     const auto* view = std::get_if<ViewSchema>(object);
     if (view == nullptr || !visited_view_ids.insert(view->id).second) continue;
-    if (validates_views)
-      TRY(context.transaction->contains(get_guard_tree(view->id), "", ReadMode::kValidated));
+    if (guard_mode) TRY(context.transaction->contains(get_guard_tree(view->id), "", *guard_mode));
     pending_ids.insert(pending_ids.end(), view->dependencies.begin(), view->dependencies.end());
   }
   return {};

@@ -71,7 +71,7 @@ Result<std::uint64_t> insert_query_result(StatementContext& context, const Table
                                           std::span<const Value> parameters) {
   for (const RelationAccess& access : plan->accesses) {
     // The catalog header makes this transaction conflict with the change of a view.
-    TRY(record_relation_read(context, access.id, /*validates_views=*/false));
+    TRY(record_relation_read(context, access.id, /*guard_mode=*/std::nullopt));
   }
   TableWriter writer(*context.catalog, table);
   Execution execution(std::move(plan));

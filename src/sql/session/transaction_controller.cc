@@ -138,9 +138,16 @@ Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(PreparedS
 
 Result<void> TransactionController::record_plan(const Plan& plan) {
   context_.sequences.begin_statement(plan.calls_setval, /*is_query=*/!plan.is_modifying);
+  std::optional<ReadMode> guard_mode;
+  if (context_.settings.is_serializable()) {
+    guard_mode = ReadMode::kValidated;
+  } else if (is_interactive() && !state_.is_single_query) {
+    // The commit validates it if it validates the rows of this statement.
+    guard_mode = ReadMode::kSnapshot;
+  }
   for (const RelationAccess& access : plan.accesses) {
     if (access.command == QueryCommand::kInsert) continue;
-    TRY(record_relation_read(context_, access.id, context_.settings.is_serializable()));
+    TRY(record_relation_read(context_, access.id, guard_mode));
   }
   return {};
 }
