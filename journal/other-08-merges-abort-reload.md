@@ -18,16 +18,16 @@ The first fix postponed merges once a transaction had buffered 1 MiB. A pass tha
 reported case still failed on a busy machine.
 
 `MergeScheduler` now decides before each batch of merges. It waits up to 2 s for a moment without an open
-read-write block, and a new block waits for that batch. A block that is large or 1 s old postpones its writer's
-merges, for up to 30 min.
+read-write block, and a new block waits for that batch. A block that is large or 1 s old postpones the merges
+of every writer, for up to 30 min. The others learn of it within 0.5 s, from an existing message that they ignored.
 
-Three kinds of merge can still fail a transaction on private leaves: another writer's, that of a much scanned
-empty leaf, and one before the transaction is large or 1 s old, on a writer that is never idle. Removing
+Two kinds of merge can still fail a transaction on private leaves: that of a much scanned empty leaf, and one
+before the postponement, on another writer or on one that is never idle. Removing
 those needs a placement of private leaves on newer pages.
 
 ## Cost
 
-A writer that always has such a block merges late. A block that begins during a merge waits for one commit, at
+A cluster that always has such a block merges late. A block that begins during a merge waits for one commit, at
 most 200 ms.
 
 ## Test
@@ -35,4 +35,5 @@ most 200 ms.
 `TransactionLimitTest.MergesWaitForALargeTransaction`,
 `TransactionLimitTest.MergesInProgressPauseForATransactionThatGrowsLater` and
 `tests/regressions/background_merge_aborts_lone_reload.py`.
-`tests/known_issues/other_writers_merge_aborts_reload.py` shows what remains.
+`tests/regressions/other_writers_merge_aborts_reload.py` has two writers.
+`tests/known_issues/scans_of_empty_leaves_abort_reload.py` shows what remains.

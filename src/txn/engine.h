@@ -69,6 +69,9 @@ class Engine final : public TransactionManager, private Writer::Observer {
     storage_monitor_.record_status(sender, status);
     membership_controller_.handle(sender, std::move(status));
   }
+  void handle(NodeId /*sender*/, const SnapshotHold& /*hold*/) override {
+    services_.merges.record_remote_postponement();
+  }
   void tick() override;
   [[nodiscard]] std::optional<std::string> find_commit_obstacle() const;
 

@@ -6,6 +6,7 @@ namespace {
 constexpr Duration kGroupInterval = std::chrono::milliseconds(100);
 constexpr Duration kPollInterval = std::chrono::milliseconds(5);
 constexpr std::uint64_t kMergeWaitTicks = 10;
+constexpr Duration kRemotePostponementDuration = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -36,9 +37,20 @@ MergeScheduler::Token MergeScheduler::wait_for_merge(ClientFiber& fiber) {
 
 bool MergeScheduler::are_merges_postponed(Duration long_duration) {
   remove_ended_groups();
-  return large_token_.use_count() > 1 ||
-         (!groups_.empty() &&
-          writer_.get_context().get_time() - groups_.front().start_time > long_duration);
+  NodeContext& context = writer_.get_context();
+  const MonotonicTime now = context.get_time();
+  if (large_token_.use_count() == 1 &&
+      (groups_.empty() || now - groups_.front().start_time <= long_duration)) {
+    return now < remote_postponement_end_;
+  }
+  std::vector<NodeId> other_writers = context.get_placement().get_writer_nodes();
+  std::erase(other_writers, context.get_self());
+  context.send(other_writers, SnapshotHold{.slot = writer_.get_slot()});
+  return true;
+}
+
+void MergeScheduler::record_remote_postponement() {
+  remote_postponement_end_ = writer_.get_context().get_time() + kRemotePostponementDuration;
 }
 
 bool MergeScheduler::try_begin_merge(Duration long_duration, Duration& total_wait) {

@@ -27,8 +27,12 @@ class MergeScheduler {
   // For a large transaction.
   [[nodiscard]] Token postpone_merges() const { return large_token_; }
 
-  // Returns whether a transaction is large, or has been open for long_duration.
+  // Returns whether a transaction is large, or has been open for long_duration, here or on
+  // another writer. Tells the others of one here, so it must be called twice a second.
   [[nodiscard]] bool are_merges_postponed(Duration long_duration);
+
+  // Call when another writer has such a transaction.
+  void record_remote_postponement();
 
   // Waits until no transaction is open, or total_wait has grown to twice long_duration. Returns
   // false if merges are postponed.
@@ -48,6 +52,7 @@ class MergeScheduler {
   // Oldest first.
   std::deque<Group> groups_;
   Token large_token_ = std::make_shared<char>();
+  MonotonicTime remote_postponement_end_ = MonotonicTime::min();
   bool has_exclusive_merge_ = false;
 };
 

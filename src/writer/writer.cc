@@ -106,6 +106,7 @@ void Writer::handle_message(NodeId sender, std::string_view encoded) {
                         [&](WatchReply& reply) { watcher_.handle(sender, std::move(reply)); },
                         [&](ForeignAbortNotice& notice) { pipeline_.handle(notice); },
                         [&](MemberStatus& status) { observer_.handle(sender, std::move(status)); },
+                        [&](SnapshotHold& hold) { observer_.handle(sender, hold); },
                         [&](EpochReply& reply) { election_.handle(sender, reply); },
                         [&](FenceRequest& request) {
                           if (phase_ != Phase::kOpen) return;

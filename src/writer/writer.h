@@ -29,6 +29,8 @@ class Writer final : private MessageReceiver,
     virtual void handle_sync_completion() = 0;
     virtual void handle(NodeId sender, const TurnNotice& notice) = 0;
     virtual void handle(NodeId sender, MemberStatus status) = 0;
+    // From another writer, without snapshots: it has a long transaction that may write.
+    virtual void handle(NodeId sender, const SnapshotHold& hold) = 0;
     virtual void tick() = 0;
   };
 
