@@ -37,6 +37,9 @@ Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& opt
   }
   TRY(fiber_.wait_until_available());
   retry_state_.start_time = writer_.get_context().get_time();
+  // A turn starts once this writer's previous attempt on its pages is submitted (S8).
+  effective_options.includes_pending_commits |=
+      options.requires_current_data && retry_state_.ticket;
   return std::make_unique<RowTransaction>(services_, fiber_, effective_options);
 }
 
