@@ -382,6 +382,9 @@ void ContentionScheduler::expire_tickets() {
   const bool is_available = writer_.is_available();
   std::vector<Ticket*> expired;
   for (const auto& [priority, ticket] : tickets_) {
+    if (ticket->is_placing_ && ticket->has_exclusive_turn()) {
+      ticket->deadline_ = std::max(ticket->deadline_, now + 2 * kTickInterval);
+    }
     if (now >= ticket->deadline_ || !is_available) expired.push_back(ticket);
   }
   for (Ticket* const ticket : expired) {

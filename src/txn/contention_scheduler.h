@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/node_hash_map.h>
 
+#include <atomic>
 #include <memory>
 #include <vector>
 
@@ -42,6 +43,9 @@ class ContentionScheduler {
     [[nodiscard]] bool has_exclusive_turn() const {
       return kind_ == TurnKind::kExclusive && state_ == State::kGranted;
     }
+    // An exclusive turn does not expire while its commit reads or changes pages, which can take
+    // longer than its statements did. The commit must not wait for a turn meanwhile. Thread-safe.
+    void set_placing(bool is_placing) { is_placing_ = is_placing; }
 
    private:
     friend class ContentionScheduler;
@@ -60,6 +64,7 @@ class ContentionScheduler {
     State state_ = State::kWaiting;
     bool is_contended_ = false;
     bool excludes_validations_ = false;
+    std::atomic<bool> is_placing_ = false;
     // Those that are still to be upgraded. The last requested_upgrade_count_ have a new claim.
     std::vector<PageId> downgraded_pages_;
     std::size_t requested_upgrade_count_ = 0;

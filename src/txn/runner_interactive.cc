@@ -14,6 +14,15 @@ using std::chrono_literals::operator""ms;
 constexpr Duration kMinBulkDuration = 25ms;
 constexpr Duration kMaxIdleDuration = 500ms;
 
+// ticket may be null.
+Result<void> run_without_expiry(ContentionScheduler::Ticket* ticket,
+                                absl::FunctionRef<Result<void>()> place) {
+  if (ticket != nullptr) ticket->set_placing(true);
+  Result<void> result = place();
+  if (ticket != nullptr) ticket->set_placing(false);
+  return result;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& options) {
@@ -160,7 +169,7 @@ void Runner::record_interactive_loss(RowTransaction& rows, RetryState retry_stat
 }
 
 Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, RetryState& retry_state) {
-  TRY(transaction.finish_execution());
+  TRY(run_without_expiry(retry_state.ticket.get(), [&] { return transaction.finish_execution(); }));
   if (!transaction.has_buffered_work()) {
     if (transaction.get_pages().has_pages()) TRY(exclude_validations(retry_state));
     return commit_pages(TRY(transaction.get_pages().prepare_attempt()), retry_state,
@@ -171,7 +180,7 @@ Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, RetrySt
   Monitor& monitor = writer_.get_monitor();
   if (monitor.is_shared() && !retry_state.ticket) Monitor::exchange_held(nullptr);
   RowPlacer placer(services_, transaction);
-  TRY(placer.load_leaves());
+  TRY(run_without_expiry(retry_state.ticket.get(), [&] { return placer.load_leaves(); }));
   RetryState placement{.priority = retry_state.priority,
                        .turn_pages = list_turn_pages(placer.get_writes()),
                        .ticket = std::move(retry_state.ticket)};
@@ -192,7 +201,7 @@ Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, RetrySt
        .max_retries = transaction.get_options().max_retries,
        .is_replayed = transaction.get_options().is_replayed},
       placement, [&](PageTransaction& target) -> Result<void> {
-        TRY(placer.place_rows(target));
+        TRY(run_without_expiry(placement.ticket.get(), [&] { return placer.place_rows(target); }));
         return write_turn_pages(target, placement.pages);
       });
   if (is_bulk) bulk_turn_policy_.record_placement(/*has_queued=*/!placement.pages.empty());

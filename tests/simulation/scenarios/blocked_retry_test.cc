@@ -45,6 +45,19 @@ TEST_F(BlockedRetryTest, YoungerWriteDoesNotPassIt) {
   });
 }
 
+TEST_F(BlockedRetryTest, TurnOutlastsThePageFetchesOfItsCommit) {
+  const TreeId table = get_tree(0);
+  const TreeId uncached_index = get_tree(1);
+  run_script([&](TransactionRunner& runner) -> Result<void> {
+    std::unique_ptr<Transaction> retry = TRY(begin_retry(runner, table));
+    TRY(retry->write_derived(uncached_index, "entry", ""));
+    const RuleId rule = hold<PageReply>(kAnyNode, {kWriterA});
+    get_cluster().get_scheduler().schedule(600ms, [this, rule] { remove_rule(rule); });
+    start(kWriterA, plan_one_shot(make_increment(table)));
+    return runner.commit(std::move(retry));
+  });
+}
+
 TEST_F(BlockedRetryTest, NestedTransactionPassesTheWaitersOfItsParent) {
   const TreeId counter = get_tree(0);
   const TreeId queue = get_tree(1);
