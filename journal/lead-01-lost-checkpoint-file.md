@@ -25,15 +25,22 @@ written one at a time, so that a failed one leaves no gap.
 A file that a compaction wrote cannot vanish in this way: without its manifest record, RocksDB misses the
 input files and reports that.
 
-What stays open is a store that drops a page and its directory entry, in separate blocks, without a checksum
-error. Finding that at the read would take a second replica's answer for every page.
+A store could still drop a page and its directory entry, in separate blocks, without a checksum error. Each
+bucket of the directory therefore numbers its own writes, and each batch stores their total. The store reads the
+whole directory when it opens, and a deficit has the effect of a gap. A total of the listed versions was rejected:
+copies and retries list a version twice, so it would take a read of each bucket in every batch.
+
+What stays open is such a loss while the store is open, until the next start. No fault is known to cause it.
+A check at each read of a bucket would have to track, for each bucket, which losses a salvage has explained. An
+error there makes intact pages unreadable on all six replicas.
 
 ## Cost
 
-One more key in each batch.
+One more key in each batch, and about 5 bytes in each write of a bucket. A start reads the directory, a few bytes
+per page. A store that silently loses only directory entries now copies all its pages.
 
 ## Test
 
-`tests/regressions/outdated_replica_loses_acknowledged_write.py` and
-`PageDatabaseTest.SilentLossOfAnImportedFileIsDamage`. `SilentLossOfAPageAndItsDirectoryEntryIsDamage` is an
-expected failure.
+`tests/regressions/outdated_replica_loses_acknowledged_write.py`,
+`PageDatabaseTest.SilentLossOfAnImportedFileIsDamage` and `LostDirectoryEntryTest`, whose
+`SilentLossInAnOpenStoreIsDamage` is an expected failure.

@@ -25,7 +25,8 @@ With the threshold lowered to one file, 482 of 500 simulator seeds rewrote a WAL
 ## Cost
 
 While an archive is that far behind, a node writes up to twice as much to its WAL. The WAL can reach three times
-`log_retention_mb` plus 64 MiB. The script's WAL stays at 80 MiB with a setting of 16.
+`log_retention_mb` plus 64 MiB, and restarts add up to 256 MiB of spare files.
+The script's WAL stays at 80 MiB with a setting of 16.
 
 ## Test
 

@@ -19,10 +19,24 @@ constexpr std::size_t kPrefetchedRevisionBytes = 2 * kCacheLineBytes;
 // No segment has this page. Each batch lists the next version of it in the directory, so a gap
 // shows a batch that the store has lost together with its own directory entries (D1).
 constexpr PageId kCheckpointCounterPage = get_first_page(kMaxSegmentCount);
+// The last versions of these are BucketWrites::get_total, and how many of those writes were lost
+// and have been made up for.
+constexpr PageId kWriteCounterPage = get_next_page(kCheckpointCounterPage);
+constexpr PageId kLostWriteCounterPage = get_next_page(kWriteCounterPage);
+
+std::uint64_t get_counter(const VersionRuns& counters, PageId page) {
+  const std::span<const VersionRun> runs = find_page_runs(counters, page);
+  return runs.empty() ? 0 : runs.back().last;
+}
+
+bool is_any_key_lost(const std::vector<KeyInterval>& lost_keys, const KeyInterval& keys) {
+  return std::ranges::any_of(lost_keys, [&](const KeyInterval& lost) {
+    return lost.first <= keys.last && keys.first <= lost.last;
+  });
+}
 
 bool is_key_lost(const std::vector<KeyInterval>& lost_keys, std::string_view key) {
-  return std::ranges::any_of(
-      lost_keys, [&](const KeyInterval& keys) { return keys.first <= key && key <= keys.last; });
+  return is_any_key_lost(lost_keys, {std::string(key), std::string(key)});
 }
 
 Failure make_closed_error() {
@@ -33,13 +47,23 @@ Failure make_damage_error(PageId page) {
   return make_error(ErrorCode::kDataCorrupted, "page {:x} is damaged", fmt::underlying(page));
 }
 
-void write_directory(KeyValueStore::Batch& batch, DirectoryCache& cache, VersionRuns runs) {
+void write_directory(KeyValueStore::Batch& batch, DirectoryCache& cache, BucketWrites& writes,
+                     VersionRuns runs) {
   normalize_runs(runs);
   for (auto begin = runs.begin(); begin != runs.end();) {
     const PageRange bucket = get_bucket(begin->page);
     const auto end = std::find_if(begin, runs.end(),
                                   [&](const VersionRun& run) { return run.page > bucket.last; });
-    batch.merge(make_store_key(KeyKind::kBucket, bucket.first), encode_bucket({begin, end}));
+    std::string encoded = encode_bucket({begin, end});
+    if (bucket.first != kCheckpointCounterPage) {
+      const std::uint64_t number = writes.add_write(bucket.first);
+      encoded += encode_write_numbers({{{.first = number, .last = number}}});
+    } else if (writes.get_total() > 0) {
+      // This is the last bucket.
+      const std::string total = encode_bucket({{{kWriteCounterPage, 1, writes.get_total()}}});
+      encoded = merge_buckets(std::array<std::string_view, 2>{encoded, total});
+    }
+    batch.merge(make_store_key(KeyKind::kBucket, bucket.first), encoded);
     cache.record_runs(bucket, {begin, end});
     begin = end;
   }
@@ -54,15 +78,15 @@ void write_history(KeyValueStore::Batch& batch, PageId page, std::string_view hi
   }
 }
 
-void write_redo(KeyValueStore::Batch& batch, DirectoryCache& cache, const RedoBuffer& redo,
-                VersionRuns runs) {
+void write_redo(KeyValueStore::Batch& batch, const RedoBuffer& redo, VersionRuns runs,
+                absl::FunctionRef<void(VersionRuns)> list_versions) {
   // Reused, because the page faults of a new vector take longer than sorting it.
   thread_local std::vector<RedoBuffer::Link> links;
   redo.copy_sorted_links(links);
   for (const RedoBuffer::Link& link : links) {
     append_run(runs, {link.page, link.version, link.version});
   }
-  write_directory(batch, cache, std::move(runs));
+  list_versions(std::move(runs));
   std::string history;
   for (auto link = links.begin(); link != links.end(); history.clear()) {
     const PageId page = link->page;
@@ -110,13 +134,14 @@ void PageDatabase::open() {
 }
 
 void PageDatabase::read_checkpoint(std::vector<KeyInterval> lost_keys) {
-  const auto numbers = std::make_shared<VersionRuns>();
-  const auto read = [numbers](KeyValueStore::Reader& reader) -> Result<Checkpoint> {
+  const auto directory = std::make_shared<DirectorySummary>();
+  const auto read = [directory](KeyValueStore::Reader& reader) -> Result<Checkpoint> {
     const std::string key = make_store_key(KeyKind::kBucket, kCheckpointCounterPage);
-    decode_bucket(kCheckpointCounterPage, TRY(reader.read(key)), *numbers);
+    decode_bucket(kCheckpointCounterPage, TRY(reader.read(key)), directory->counters);
+    directory->writes = TRY(BucketWrites::read_directory(reader));
     return reader.read(std::string(kCheckpointKey)).and_then(decode_checkpoint);
   };
-  auto finish = [this, numbers, lost_keys = std::move(lost_keys)](Result<Checkpoint> checkpoint) {
+  auto finish = [this, directory, lost_keys = std::move(lost_keys)](Result<Checkpoint> checkpoint) {
     if (!checkpoint) {
       retry_open(checkpoint.error());
       return;
@@ -129,7 +154,7 @@ void PageDatabase::read_checkpoint(std::vector<KeyInterval> lost_keys) {
     }
     has_lost_keys_ = !lost_keys.empty();
     has_lost_checkpoint_ = is_key_lost(lost_keys, kCheckpointKey);
-    check_checkpoint_numbers(std::move(*numbers), lost_keys);
+    check_checkpoint_numbers(std::move(*directory), lost_keys);
     may_have_quarantine_ = true;
     open_error_.clear();
     is_open_ = true;
@@ -138,15 +163,27 @@ void PageDatabase::read_checkpoint(std::vector<KeyInterval> lost_keys) {
   query_store<Checkpoint>(store_, read, std::move(finish));
 }
 
-void PageDatabase::check_checkpoint_numbers(VersionRuns runs,
+void PageDatabase::check_checkpoint_numbers(DirectorySummary directory,
                                             const std::vector<KeyInterval>& lost_keys) {
-  normalize_runs(runs);
-  checkpoint_number_ = runs.empty() ? 0 : runs.back().last;
-  lacks_checkpoint_numbers_ = !runs.empty() && runs.back().first > 1;
+  auto& [counters, writes] = directory;
+  normalize_runs(counters);
+  const std::span<const VersionRun> batches = find_page_runs(counters, kCheckpointCounterPage);
+  checkpoint_number_ = get_counter(counters, kCheckpointCounterPage);
+  const bool lacks_batch = !batches.empty() && batches.back().first > 1;
+
+  const std::uint64_t write_count = get_counter(counters, kWriteCounterPage);
+  lost_write_count_ = get_counter(counters, kLostWriteCounterPage);
+  const bool lacks_write = writes.get_total() + lost_write_count_ < write_count;
+  if (lacks_write) lost_write_count_ = write_count - writes.get_total();
+  writes.add_lost_writes(lost_write_count_);
+  bucket_writes_ = std::make_shared<BucketWrites>(std::move(writes));
+
+  lacks_checkpoint_numbers_ = lacks_batch || lacks_write;
   std::erase_if(unlisted_runs_,
-                [](const VersionRun& run) { return run.page == kCheckpointCounterPage; });
-  if (lacks_checkpoint_numbers_ &&
-      !is_key_lost(lost_keys, make_store_key(KeyKind::kBucket, kCheckpointCounterPage))) {
+                [](const VersionRun& run) { return run.page >= kCheckpointCounterPage; });
+  if ((lacks_batch &&
+       !is_key_lost(lost_keys, make_store_key(KeyKind::kBucket, kCheckpointCounterPage))) ||
+      (lacks_write && !is_any_key_lost(lost_keys, get_directory_keys()))) {
     add_damage({PageId::kNone, kLastPage}, "may lack the versions of a lost file");
   }
 }
@@ -227,12 +264,17 @@ void PageDatabase::write_batch(BatchFiller fill, Completion<void> completion) {
   const PageVersion number = checkpoint_number_ + 1;
   directory_cache_->start_write();
   store_.write(
-      [fill = std::move(fill), cache = directory_cache_,
+      [fill = std::move(fill), cache = directory_cache_, writes = bucket_writes_,
        number](KeyValueStore::Batch& batch) mutable {
-        fill(batch, *cache, {kCheckpointCounterPage, number, number});
+        fill(batch, [&](VersionRuns runs) {
+          runs.push_back({kCheckpointCounterPage, number, number});
+          write_directory(batch, *cache, *writes, std::move(runs));
+        });
       },
-      [this, number, completion = std::move(completion)](Result<void> result) mutable {
+      [this, writes = bucket_writes_, number,
+       completion = std::move(completion)](Result<void> result) mutable {
         directory_cache_->finish_write();
+        writes->finish_batch(result.has_value());
         if (result) checkpoint_number_ = number;
         completion(std::move(result));
       });
@@ -241,7 +283,11 @@ void PageDatabase::write_batch(BatchFiller fill, Completion<void> completion) {
 void PageDatabase::clear_quarantine() {
   // The lost keys must explain the gap in the checkpoint numbers until a checkpoint has filled it.
   if (damage_.get_range_count() == 0 && lacks_checkpoint_numbers_) {
-    append_run(unlisted_runs_, {kCheckpointCounterPage, 1, checkpoint_number_});
+    if (std::ranges::count(unlisted_runs_, kCheckpointCounterPage, &VersionRun::page) > 0) return;
+    unlisted_runs_.push_back({kCheckpointCounterPage, 1, checkpoint_number_});
+    if (lost_write_count_ > 0) {
+      unlisted_runs_.push_back({kLostWriteCounterPage, 1, lost_write_count_});
+    }
     return;
   }
   if (damage_.get_range_count() > 0 || !std::exchange(may_have_quarantine_, false)) return;
@@ -258,11 +304,9 @@ void PageDatabase::write_checkpoint(std::shared_ptr<const RedoBuffer> redo,
   const bool fills_gap =
       std::ranges::count(unlisted_runs_, kCheckpointCounterPage, &VersionRun::page) > 0;
   auto fill = [redo = std::move(redo), checkpoint, runs = std::exchange(unlisted_runs_, {})](
-                  KeyValueStore::Batch& batch, DirectoryCache& cache,
-                  VersionRun batch_number) mutable {
-    runs.push_back(batch_number);
+                  KeyValueStore::Batch& batch, VersionLister list_versions) mutable {
     batch.put(kCheckpointKey, encode_checkpoint(checkpoint));
-    write_redo(batch, cache, *redo, std::move(runs));
+    write_redo(batch, *redo, std::move(runs), list_versions);
   };
   run_write(std::move(fill), [this, checkpoint, fills_gap,
                               completion = std::move(completion)](Result<void> result) mutable {
@@ -275,13 +319,12 @@ void PageDatabase::write_checkpoint(std::shared_ptr<const RedoBuffer> redo,
 }
 
 void PageDatabase::import_pages(std::vector<CopiedPage> pages, Completion<void> completion) {
-  auto fill = [pages = std::move(pages)](KeyValueStore::Batch& batch, DirectoryCache& cache,
-                                         VersionRun batch_number) {
-    VersionRuns runs = {batch_number};
+  auto fill = [pages = std::move(pages)](KeyValueStore::Batch& batch, VersionLister list_versions) {
+    VersionRuns runs;
     for (const auto& [page, history] : pages) {
       append_history_runs(page, history, runs);
     }
-    write_directory(batch, cache, std::move(runs));
+    list_versions(std::move(runs));
     for (const auto& [page, history] : pages) {
       batch.merge(make_store_key(KeyKind::kPage, page), history);
     }
@@ -306,12 +349,9 @@ void PageDatabase::load_pages(std::vector<CopiedPage> pages, Completion<void> co
       completion(std::move(result));
       return;
     }
-    run_write(
-        [runs](KeyValueStore::Batch& batch, DirectoryCache& cache, VersionRun batch_number) {
-          runs->push_back(batch_number);
-          write_directory(batch, cache, std::move(*runs));
-        },
-        std::move(completion));
+    run_write([runs](KeyValueStore::Batch& /*batch*/,
+                     VersionLister list_versions) { list_versions(std::move(*runs)); },
+              std::move(completion));
   };
   // This batch needs no number, because the directory shows its loss.
   run_operation<void>(std::move(list_pages), [&](Completion<void> finish) {
@@ -369,11 +409,11 @@ void PageDatabase::roll_back_pages(PageId first_page, std::size_t byte_limit, co
       return;
     }
     auto fill = [values = std::move(scan->values)](KeyValueStore::Batch& batch,
-                                                   DirectoryCache& cache, VersionRun batch_number) {
+                                                   VersionLister list_versions) {
       const auto put_value = [&](const auto& entry) { batch.put(entry.first, entry.second); };
       const auto histories = values.lower_bound(make_store_key(KeyKind::kPage, PageId::kNone));
       std::for_each(values.begin(), histories, put_value);
-      write_directory(batch, cache, {batch_number});
+      list_versions({});
       std::for_each(histories, values.end(), put_value);
     };
     run_write(std::move(fill), [next_page = scan->next_page, completion = std::move(completion)](

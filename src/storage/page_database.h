@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 #include <memory>
 #include <mutex>
@@ -7,6 +9,7 @@
 #include <vector>
 
 #include "runtime/event_loop.h"
+#include "storage/bucket_writes.h"
 #include "storage/checkpoint.h"
 #include "storage/completions.h"
 #include "storage/damaged_pages.h"
@@ -92,9 +95,17 @@ class PageDatabase {
   void clear_quarantine();
 
  private:
-  // Must add batch_number to the directory.
-  using BatchFiller =
-      absl::AnyInvocable<void(KeyValueStore::Batch&, DirectoryCache&, VersionRun batch_number)>;
+  // Adds runs, and the number of the batch, to the directory.
+  using VersionLister = absl::FunctionRef<void(VersionRuns runs)>;
+  // Must call list_versions once, at the position of the directory in the order of the keys.
+  using BatchFiller = absl::AnyInvocable<void(KeyValueStore::Batch&, VersionLister list_versions)>;
+
+  // What is read of the directory when the store opens.
+  struct DirectorySummary {
+    // The runs of the bucket of kCheckpointCounterPage.
+    VersionRuns counters;
+    BucketWrites writes;
+  };
 
   // Read by compaction threads.
   struct SharedRetention {
@@ -104,8 +115,10 @@ class PageDatabase {
   };
 
   void read_checkpoint(std::vector<KeyInterval> lost_keys);
-  // Takes every page for damaged if `runs` lack a checkpoint that lost_keys do not explain.
-  void check_checkpoint_numbers(VersionRuns runs, const std::vector<KeyInterval>& lost_keys);
+  // Takes every page for damaged if a batch or a bucket's write is absent, unless lost_keys explain
+  // that.
+  void check_checkpoint_numbers(DirectorySummary directory,
+                                const std::vector<KeyInterval>& lost_keys);
   void retry_open(const Error& error);
   void add_damage(PageRange pages, std::string_view cause);
   // An error of consume is not one of the store, so it is ignored here.
@@ -129,6 +142,8 @@ class PageDatabase {
   std::shared_ptr<SharedRetention> retention_ = std::make_shared<SharedRetention>();
   // Shared with the store's threads.
   std::shared_ptr<DirectoryCache> directory_cache_ = std::make_shared<DirectoryCache>();
+  // Used by the store's thread while it fills a batch.
+  std::shared_ptr<BucketWrites> bucket_writes_;
   Checkpoint checkpoint_;
   bool is_open_ = false;
   std::string open_error_;
@@ -143,7 +158,9 @@ class PageDatabase {
   bool may_have_quarantine_ = false;
   // The number of the last batch. See kCheckpointCounterPage.
   PageVersion checkpoint_number_ = 0;
+  // Also set while kLostWriteCounterPage is below lost_write_count_.
   bool lacks_checkpoint_numbers_ = false;
+  std::uint64_t lost_write_count_ = 0;
   VersionRuns unlisted_runs_;
   // Keeps a writer's retries from repeating a log line.
   PageId last_invalid_page_ = PageId::kNone;

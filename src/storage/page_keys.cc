@@ -35,6 +35,11 @@ std::string make_store_key(KeyKind kind, PageId page) {
   return key;
 }
 
+KeyInterval get_directory_keys() {
+  return {make_store_key(KeyKind::kBucket, PageId::kNone),
+          make_store_key(KeyKind::kBucket, PageId{UINT64_MAX})};
+}
+
 Result<PageId> parse_store_key(const std::string& key) {
   if (key.size() == kKeySize) return load_page_id(key);
   return make_error(ErrorCode::kIoError, "page store: a key has {} bytes, expected {}", key.size(),

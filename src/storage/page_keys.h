@@ -17,6 +17,7 @@ inline constexpr std::string_view kCheckpointKey = "c";
 enum class KeyKind : char { kBucket = 'd', kPage = 'p' };
 
 std::string make_store_key(KeyKind kind, PageId page);
+KeyInterval get_directory_keys();
 Result<PageId> parse_store_key(const std::string& key);
 
 // Returns a range with every page whose key is in keys, if there can be one.

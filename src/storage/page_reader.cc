@@ -79,7 +79,7 @@ std::string unlist_versions(std::string_view bucket, PageId page, PageVersion fi
     if (run.page == page) run.last = std::min(run.last, first_version - 1);
   }
   std::erase_if(runs, [](const VersionRun& run) { return run.last < run.first; });
-  return encode_bucket(runs);
+  return encode_bucket(runs) + encode_write_numbers(decode_write_numbers(bucket));
 }
 
 }  // namespace

@@ -9,6 +9,8 @@ namespace quorate {
 namespace {
 
 constexpr std::uint64_t kPagesPerBucket = 1024;
+// The page_offset of a run of write numbers.
+constexpr std::uint16_t kWriteNumberOffset = kPagesPerBucket;
 
 struct StoredRun {
   std::uint16_t page_offset = 0;
@@ -24,6 +26,20 @@ bool try_join(VersionRun& run, const VersionRun& other) {
   run.first = std::min(run.first, other.first);
   run.last = std::max(run.last, other.last);
   return true;
+}
+
+void decode_runs(PageId first_page, std::string_view encoded, VersionRuns& runs,
+                 VersionRuns& write_numbers) {
+  Decoder decoder(encoded);
+  for (StoredRun run; decoder.read(run) && run.page_offset <= kWriteNumberOffset;) {
+    const PageVersion last = run.first + run.further_count;
+    if (run.page_offset == kWriteNumberOffset) {
+      write_numbers.push_back({.first = run.first, .last = last});
+    } else {
+      runs.push_back(
+          {PageId{static_cast<std::uint64_t>(first_page) + run.page_offset}, run.first, last});
+    }
+  }
 }
 
 }  // namespace
@@ -76,21 +92,34 @@ std::string encode_bucket(std::span<const VersionRun> runs) {
 }
 
 void decode_bucket(PageId first_page, std::string_view encoded, VersionRuns& runs) {
-  Decoder decoder(encoded);
-  for (StoredRun run; decoder.read(run) && run.page_offset < kPagesPerBucket;) {
-    runs.push_back({.page = PageId{static_cast<std::uint64_t>(first_page) + run.page_offset},
-                    .first = run.first,
-                    .last = run.first + run.further_count});
-  }
+  VersionRuns numbers;
+  decode_runs(first_page, encoded, runs, numbers);
 }
 
 std::string merge_buckets(std::span<const std::string_view> encodings) {
   VersionRuns runs;
+  VersionRuns numbers;
   for (const std::string_view encoded : encodings) {
-    decode_bucket(PageId::kNone, encoded, runs);
+    decode_runs(PageId::kNone, encoded, runs, numbers);
   }
   normalize_runs(runs);
-  return encode_bucket(runs);
+  normalize_runs(numbers);
+  return encode_bucket(runs) + encode_write_numbers(numbers);
+}
+
+std::string encode_write_numbers(std::span<const VersionRun> numbers) {
+  std::string encoded;
+  for (const VersionRun& run : numbers) {
+    encode_to(encoded, StoredRun{kWriteNumberOffset, run.first, run.last - run.first});
+  }
+  return encoded;
+}
+
+VersionRuns decode_write_numbers(std::string_view bucket) {
+  VersionRuns runs;
+  VersionRuns numbers;
+  decode_runs(PageId::kNone, bucket, runs, numbers);
+  return numbers;
 }
 
 }  // namespace quorate

@@ -47,4 +47,8 @@ std::string encode_bucket(std::span<const VersionRun> runs);
 void decode_bucket(PageId first_page, std::string_view encoded, VersionRuns& runs);
 std::string merge_buckets(std::span<const std::string_view> encodings);
 
+// A bucket can end in the numbers of its writes (see BucketWrites), as runs of PageId::kNone.
+std::string encode_write_numbers(std::span<const VersionRun> numbers);
+VersionRuns decode_write_numbers(std::string_view bucket);
+
 }  // namespace quorate

@@ -124,24 +124,54 @@ TEST_F(PageDatabaseTest, SilentLossOfAnImportedFileIsDamage) {
   EXPECT_EQ(sqlstate, "XX001");
 }
 
-// An expected failure: only the comparison with a peer finds this (D4).
-TEST_F(PageDatabaseTest, SilentLossOfAPageAndItsDirectoryEntryIsDamage) {
-  import_version(1);
-  write_checkpoint(1);
-  for (const std::string& key : {make_store_key(KeyKind::kPage, kPage),
-                                 make_store_key(KeyKind::kBucket, get_bucket(kPage).first)}) {
-    ASSERT_TRUE(is_success(await_completion<void>(loop_, [&](Completion<void> completion) {
-      store_->erase_range(key, key + '\0', std::move(completion));
-    })));
+class LostDirectoryEntryTest : public PageDatabaseTest {
+ protected:
+  void SetUp() override {
+    restart_database();
+    import_version(1);
+    write_checkpoint(1);
+    for (const std::string& key : {make_store_key(KeyKind::kPage, kPage),
+                                   make_store_key(KeyKind::kBucket, get_bucket(kPage).first)}) {
+      ASSERT_TRUE(is_success(await_completion<void>(loop_, [&](Completion<void> completion) {
+        store_->erase_range(key, key + '\0', std::move(completion));
+      })));
+    }
   }
 
+  bool is_damaged() {
+    const auto has_damage = [](const PageScan& scan) { return !scan.damaged_ranges.empty(); };
+    return await_completion<bool>(loop_,
+                                  [&](Completion<bool> completion) {
+                                    database_->scan_pages<bool>({kPage, kPage}, SIZE_MAX,
+                                                                has_damage, std::move(completion));
+                                  })
+        .value();
+  }
+};
+
+TEST_F(LostDirectoryEntryTest, SilentLossOfAPageAndItsDirectoryEntryIsDamage) {
   restart_database();
-  const auto has_damage = [](const PageScan& scan) { return !scan.damaged_ranges.empty(); };
-  const bool is_damaged =
-      await_completion<bool>(loop_, [&](Completion<bool> completion) {
-        database_->scan_pages<bool>({kPage, kPage}, SIZE_MAX, has_damage, std::move(completion));
-      }).value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_damaged), "is_damaged");
+  EXPECT_TRUE(is_damaged());
+}
+
+// An expected failure: until the next start, only the comparison with a peer finds this (D4).
+TEST_F(LostDirectoryEntryTest, SilentLossInAnOpenStoreIsDamage) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_damaged()), "is_damaged");
+}
+
+TEST_F(LostDirectoryEntryTest, DamageOutlastsLaterWritesAndEndsWithTheRepair) {
+  restart_database();
+  import_version(1);
+  restart_database();
+  EXPECT_TRUE(is_damaged());
+
+  database_->get_damage().record_copy({PageId::kNone, kLastPage}, {{1}});
+  database_->clear_quarantine();
+  write_checkpoint(1);
+  import_version(2);
+  roll_back_pages(1);
+  restart_database();
+  EXPECT_FALSE(is_damaged());
 }
 
 TEST_F(PageDatabaseTest, SalvageAfterARollbackRestoresNoDiscardedVersion) {
