@@ -44,4 +44,5 @@ version rises.
 
 `DataDirectoryTest.RefusesASubdirectoryOfAnotherCluster`, `LegacyPageCheckTest`, `EntryDigestsTest`, and in
 `tests/regressions`: `foreign_wal_at_upgrade_overwrites_replicas.py`, `foreign_pages_at_upgrade_are_served.py` and
-`shorter_foreign_wal_at_upgrade_is_applied.py`.
+`shorter_foreign_wal_at_upgrade_is_applied.py`. `UnverifiedPagesTest` covers the refusal, and
+`PartlyComparedPagesTest` is the expected failure for what remains.

@@ -9,8 +9,6 @@
 namespace quorate {
 namespace {
 
-// The cluster serves no page during the check, so its duration must not grow with the data.
-constexpr std::size_t kMaxComparedBytes = std::size_t{256} << 20U;
 constexpr std::size_t kMaxStepBytes = std::size_t{1} << 20U;
 constexpr std::uint64_t kRetryTicks = 15;
 
@@ -95,7 +93,7 @@ void LegacyPageCheck::read_own_pages() {
     return;
   }
   if (*segment != get_segment(step_.first_page)) step_ = {.first_page = get_first_page(*segment)};
-  const std::size_t segment_bytes = kMaxComparedBytes / segments.size();
+  const std::size_t segment_bytes = std::max<std::size_t>(max_compared_bytes_ / segments.size(), 1);
   const std::size_t step_bytes = std::min(segment_bytes, kMaxStepBytes);
   steps_per_segment_ = segment_bytes / step_bytes;
   // A retry keeps the nonce, so that a slow reply still counts.

@@ -2,6 +2,7 @@
 
 #include "storage/cluster_progress.h"
 #include "storage/page_database.h"
+#include "storage/storage_options.h"
 
 namespace quorate {
 
@@ -13,8 +14,12 @@ namespace quorate {
 class LegacyPageCheck {
  public:
   LegacyPageCheck(NodeContext& context, PageDatabase& database, const ClusterProgress& progress,
-                  bool is_required)
-      : context_(context), database_(database), progress_(progress), is_passed_(!is_required) {}
+                  const StorageOptions& options)
+      : context_(context),
+        database_(database),
+        progress_(progress),
+        max_compared_bytes_(options.max_compared_bytes),
+        is_passed_(!options.has_unverified_pages) {}
 
   [[nodiscard]] bool is_passed() const { return is_passed_; }
   // Returns the peers whose pages conflict with those at which the check has stopped.
@@ -45,6 +50,7 @@ class LegacyPageCheck {
   NodeContext& context_;
   PageDatabase& database_;
   const ClusterProgress& progress_;
+  std::size_t max_compared_bytes_;
   bool is_passed_;
   std::optional<Snapshot> required_;
   Step step_;

@@ -33,7 +33,7 @@ SegmentReplica::SegmentReplica(NodeContext& context, const StorageOptions& optio
       copier_(context, options, database, inventory_, progress),
       repairer_(context, options, database, inventory_, progress),
       scrubber_(context, database, options.scrub_bytes),
-      legacy_check_(context, database, progress, options.has_unverified_pages),
+      legacy_check_(context, database, progress, options),
       reclaimer_(database, [this](SegmentId segment) { return is_obsolete(segment); }),
       retention_(context, options.silent_writer_timeout, options.checkpoint_interval),
       salvage_retention_(context, options.log_retention_bytes),
