@@ -22,16 +22,17 @@ rejected, because writers' clocks that are ahead would then lose commits.
 With skewed writer clocks, a restore by time also separated the two commits. Following applied
 entries (ADMIN-8) fixes the test, but entries can arrive late. Storage nodes also relay the fastest
 writer's time, so clocks differ by about one round trip, less than two consecutive commits take.
-B9 covers clocks that are further apart, and steps of one clock by over 8 s. The 200 ms after a smaller
-step forward are not covered.
+B9 covers clocks that are further apart, and steps of one clock by over 8 s. A smaller step forward takes up to 200 ms
+to reach the others, so a writer holds its entries for 300 ms after one (`ClockStepDelay`). Slewing was rejected: at
+a safe rate, 5 s would take 17 minutes. Steps under 100 ms, and a second one within 3 s, are not covered.
 
 ## Cost
 
 The archive lags by one more poll (100 ms). While it catches up by over 32 MiB, its complete time
-does not advance.
+does not advance. Commits pause for 300 ms at a forward step. Three more clock reads for each entry, unmeasured.
 
 ## Test
 
-`tests/regressions/restore_with_clock_skew_repeats_sequence_value.py`,
+`tests/regressions/restore_with_clock_skew_repeats_sequence_value.py` and `restore_at_forward_step_repeats_sequence_value.py`,
 `ArchiveCoverageTest.OmitsTheFilesOfAnUnfinishedCatchUp`, `ArchiveBufferTest`,
 `tests/regressions/restores_match_client_record_under_faults.py`.

@@ -84,10 +84,13 @@ void LogAppender::append(EntryHeader header, std::vector<MutableAttemptRef> atte
                       .append_tick = now,
                       .timeout_tick = timeout_tick});
   send_queued_notices();
+  step_delay_.sample_clock(context_.get_loop());
   send_entry(pending_.back());
 }
 
 void LogAppender::send_entry(PendingEntry& pending) {
+  // A later tick sends it.
+  if (step_delay_.is_active()) return;
   const std::uint64_t now = context_.get_tick_count();
   pending.resend_tick = now + kResendTicks + pending.request.entry.get_bytes() / kBytesPerTick +
                         std::min(now - pending.append_tick, 2 * kTicksPerHeartbeat);
@@ -95,6 +98,7 @@ void LogAppender::send_entry(PendingEntry& pending) {
 }
 
 void LogAppender::tick() {
+  step_delay_.sample_clock(context_.get_loop());
   const std::uint64_t now = context_.get_tick_count();
   for (PendingEntry& pending : pending_) {
     if (is_sending_ && !pending.is_chosen && now >= pending.resend_tick) send_entry(pending);

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "protocol/chosen_tracker.h"
+#include "protocol/clock_step_delay.h"
 #include "protocol/node_context.h"
 #include "writer/attempt.h"
 #include "writer/batch_timer.h"
@@ -72,6 +73,7 @@ class LogAppender {
   EntryHeader last_header_;
   std::deque<PendingEntry> pending_;
   ChosenTracker tracker_;
+  ClockStepDelay step_delay_;
 
   // The last entry published, and per node class the last one announced to it.
   CommitNotice last_notice_;

@@ -1,4 +1,4 @@
-"""Shifts the wall clock of a process with a preloaded library."""
+"""Shifts the wall clock of a process with a preloaded library. SIGUSR2 adds another 5 s."""
 import os
 import signal
 import subprocess
@@ -9,12 +9,16 @@ from unittest import mock
 from harness import Cluster, wait_until
 
 LIBRARY_SOURCE = """
+#include <signal.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
+static _Atomic int offset_seconds = OFFSET_SECONDS;
+static void step_clock(int signal_number) { offset_seconds += 5; }
+__attribute__((constructor)) static void install_handler(void) { signal(SIGUSR2, step_clock); }
 int clock_gettime(clockid_t clock_id, struct timespec* value) {
   const int result = syscall(SYS_clock_gettime, clock_id, value);
-  if (result == 0 && clock_id == CLOCK_REALTIME) value->tv_sec += OFFSET_SECONDS;
+  if (result == 0 && clock_id == CLOCK_REALTIME) value->tv_sec += offset_seconds;
   return result;
 }
 """
