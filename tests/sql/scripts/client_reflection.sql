@@ -10,7 +10,8 @@ SELECT constraint_name, keys.column_name, used.table_name, used.column_name,
   FROM information_schema.table_constraints constraints
   JOIN information_schema.key_column_usage keys USING (constraint_catalog, constraint_name)
   JOIN information_schema.constraint_column_usage used USING (constraint_catalog, constraint_name)
-  JOIN information_schema.referential_constraints USING (constraint_catalog, constraint_name);
+  JOIN information_schema.referential_constraints USING (constraint_catalog, constraint_name)
+  WHERE constraints.table_name IN ('depots', 'parcels');
 
 -- Prisma and TypeORM.
 CREATE TABLE priced (id serial, price numeric(8, 2), label text);
