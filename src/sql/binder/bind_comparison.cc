@@ -129,9 +129,44 @@ std::optional<Type> find_list_type(const Expression& subject,
   return Type{type->id};
 }
 
+bool is_outer_column(const Scope& scope, plan::Slot slot) {
+  for (const Scope* outer = scope.parent; outer != nullptr; outer = outer->parent) {
+    for (const ScopeTable& table : outer->tables) {
+      if (find_column(table, slot) != nullptr) return true;
+    }
+  }
+  return false;
+}
+
+// As in PostgreSQL, the elements that read only columns of enclosing queries get the same type as
+// those that read none.
+Result<void> unify_outer_elements(const Clause& clause, const Expression& subject,
+                                  std::vector<Expression>& list) {
+  const auto is_outer_or_constant = [&](const Expression& element) {
+    return std::ranges::all_of(get_read_slots(element), [&](plan::Slot slot) {
+      return is_outer_column(clause.scope, slot);
+    });
+  };
+  if (std::ranges::none_of(list, [&](const Expression& element) {
+        return !get_read_slots(element).empty() && is_outer_or_constant(element);
+      })) {
+    return {};
+  }
+  std::vector<Expression> values = plan::take_elements(list, is_outer_or_constant);
+  if (const std::optional<Type> type = find_list_type(subject, values)) {
+    for (Expression& value : values) {
+      value = TRY(coerce_expression(clause.state, std::move(value), *type));
+    }
+  }
+  plan::append_elements(std::move(values), list);
+  return {};
+}
+
 // The elements that read no column become one array, which an index can search for.
-Result<Expression> make_in_list(StatementState& state, const Expression& subject,
+Result<Expression> make_in_list(const Clause& clause, const Expression& subject,
                                 std::vector<Expression> list) {
+  StatementState& state = clause.state;
+  TRY(unify_outer_elements(clause, subject, list));
   std::vector<Expression> values = plan::take_elements(
       list, [](const Expression& element) { return get_read_slots(element).empty(); });
   std::vector<Expression> terms;
@@ -235,10 +270,10 @@ Result<Expression> bind_in_list(const Clause& clause, const ast::Expression& sub
                                 std::span<const ast::Expression> list) {
   Row subject_row = TRY(bind_row(clause, subject));
   if (!subject.is(ast::Construct::kRow)) {
-    return share_subject(
-        std::move(subject_row[0]), [&](const Expression& value) -> Result<Expression> {
-          return make_in_list(clause.state, value, TRY(bind_expressions(clause, list)));
-        });
+    return share_subject(std::move(subject_row[0]),
+                         [&](const Expression& value) -> Result<Expression> {
+                           return make_in_list(clause, value, TRY(bind_expressions(clause, list)));
+                         });
   }
   std::vector<Expression> terms;
   for (const ast::Expression& element : list) {

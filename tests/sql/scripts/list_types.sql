@@ -1,0 +1,13 @@
+CREATE TABLE rates (id int PRIMARY KEY, ratio real, amount numeric, day date, moment timestamp);
+INSERT INTO rates VALUES (1, 0.1, 2.5, '2026-01-01', '2026-02-01');
+
+-- The columns of an enclosing query take part in choosing the type of an IN list.
+SELECT (SELECT day IN (o.moment, '2026-01-01 12:00') FROM rates) FROM rates o;
+SELECT (SELECT ratio IN (o.amount, 0.1) FROM rates) FROM rates o;
+SELECT (SELECT id IN (o.amount, '1.0', '3') FROM rates) FROM rates o;
+SELECT l.* FROM rates o, LATERAL (SELECT ratio IN (o.amount, 0.1) FROM rates) l;
+
+-- Those of the same query do not.
+SELECT day IN (moment, '2026-01-01 12:00'), ratio IN (amount, 0.1) FROM rates;
+SELECT count(*) FROM rates a JOIN rates b ON b.ratio IN (a.amount, 0.1);
+SELECT max(ratio) IN (max(amount), 0.1) FROM rates;
