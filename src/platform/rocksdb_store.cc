@@ -27,7 +27,6 @@ constexpr std::size_t kReadThreadCount = 8;
 constexpr Duration kMaxReadDelay = std::chrono::microseconds(300);
 // Ingestion bypasses RocksDB's write stalls, so writes wait for compaction above this count.
 constexpr int kMaxLevelZeroFiles = 32;
-constexpr std::size_t kEraseStepBytes = std::size_t{4} << 20U;
 // A key that has shrunk to this size is unlikely to be written, and so compacted, again.
 constexpr std::size_t kMaxTombstoneBytes = 64;
 
@@ -336,14 +335,10 @@ class RocksDbStore final : public KeyValueStore {
     TRY(convert_status(rocksdb::DeleteFilesInRange(database_.get(),
                                                    database_->DefaultColumnFamily(), &begin_key,
                                                    &end_key, /*include_end=*/false)));
-    std::vector<std::string> keys;
-    for (std::string next = begin;; next = keys.back() + '\0') {
-      const std::vector<KeyValue> entries = TRY(reader.scan(next, end, kEraseStepBytes));
-      if (entries.empty()) break;
-      std::ranges::transform(entries, std::back_inserter(keys), &KeyValue::key);
-    }
+    const std::vector<KeyValue> entries = TRY(reader.scan(begin, end, kEraseStepBytes));
     return execute_write([&](TableFileBatch& batch) {
-      std::ranges::for_each(keys, std::bind_front(&TableFileBatch::erase, &batch));
+      std::ranges::for_each(entries, std::bind_front(&TableFileBatch::erase, &batch),
+                            &KeyValue::key);
     });
   }
 

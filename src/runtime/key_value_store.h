@@ -28,6 +28,8 @@ struct KeyInterval {
 class KeyValueStore {
  public:
   static constexpr std::size_t kMaxKeySize = 15;
+  // Writes wait for an erase, so a longer step could make the disk look stalled.
+  static constexpr std::size_t kEraseStepBytes = std::size_t{16} << 20U;
 
   // Combines values of one key, oldest first, into one. It must be associative and thread-safe:
   // the store calls it on any consecutive run of values, at any time, on any thread. Values that
@@ -76,7 +78,9 @@ class KeyValueStore {
   // and later writes can succeed. All calls except read execute one at a time, in call order.
   virtual void write(absl::AnyInvocable<void(Batch&)> fill, Completion<void> completion) = 0;
 
-  // Erases the keys with begin <= key < end. After a failure, any of their values may remain.
+  // Erases the first keys with begin <= key < end, up to at least kEraseStepBytes. Any values of
+  // the later keys may remain, and after a failure those of all. Continue at the first remaining
+  // key.
   virtual void erase_range(std::string begin, std::string end, Completion<void> completion) = 0;
 
   // Ensures that no later salvage brings back a value that put has replaced so far. It may rewrite

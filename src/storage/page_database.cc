@@ -359,10 +359,10 @@ void PageDatabase::load_pages(std::vector<CopiedPage> pages, Completion<void> co
   });
 }
 
-void PageDatabase::erase_segment(SegmentId segment, Completion<void> completion) {
+void PageDatabase::erase_segment(PageId first_page, Completion<void> completion) {
   run_operation(std::move(completion), [&](Completion<void> finish) {
-    store_.erase_range(make_store_key(KeyKind::kPage, get_first_page(segment)),
-                       make_store_key(KeyKind::kPage, get_first_page(segment + 1)),
+    store_.erase_range(make_store_key(KeyKind::kPage, first_page),
+                       make_store_key(KeyKind::kPage, get_first_page(get_segment(first_page) + 1)),
                        std::move(finish));
   });
 }

@@ -52,9 +52,9 @@ class PageDatabase {
   // a batch with both would span the keys of every earlier one, which compaction then rewrites.
   void load_pages(std::vector<CopiedPage> pages, Completion<void> completion);
 
-  // The directory of the segment stays, so that an outdated checkpoint that reappears
-  // after damage cannot present the segment as empty.
-  void erase_segment(SegmentId segment, Completion<void> completion);
+  // Runs one step of erasing the segment whose lowest stored page is first_page. Its directory
+  // stays, so that an outdated checkpoint that reappears after damage cannot present it as empty.
+  void erase_segment(PageId first_page, Completion<void> completion);
 
   // Returns the lowest stored page id that is at least first_page.
   void find_stored_page(PageId first_page, Completion<std::optional<PageId>> completion);

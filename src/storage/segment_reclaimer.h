@@ -21,17 +21,18 @@ class SegmentReclaimer {
     database_.find_stored_page(next_page_, [this](const Result<std::optional<PageId>>& page) {
       is_running_ = false;
       next_page_ = PageId::kNone;
-      if (page && *page) erase_if_obsolete(get_segment(**page));
+      if (page && *page) erase_if_obsolete(**page);
     });
   }
 
  private:
-  void erase_if_obsolete(SegmentId segment) {
+  void erase_if_obsolete(PageId first_page) {
+    const SegmentId segment = get_segment(first_page);
     next_page_ = get_first_page(segment + 1);
     if (!is_obsolete_(segment)) return;
     PROBE("pages.erased_segment");
     is_running_ = true;
-    database_.erase_segment(segment, [this](const Result<void>&) { is_running_ = false; });
+    database_.erase_segment(first_page, [this](const Result<void>&) { is_running_ = false; });
   }
 
   PageDatabase& database_;

@@ -30,7 +30,7 @@ struct OfflineStore {
 
   Result<void> erase_segment(SegmentId segment) {
     return await_completion<void>(loop, [&](Completion<void> completion) {
-      database.erase_segment(segment, std::move(completion));
+      database.erase_segment(get_first_page(segment), std::move(completion));
     });
   }
 

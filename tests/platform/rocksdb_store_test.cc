@@ -230,6 +230,17 @@ TEST_F(RocksDbStoreTest, RangesThatAreErasedAndWrittenAgainKeepTheirNewValues) {
   }
 }
 
+TEST_F(RocksDbStoreTest, LargeRangeIsErasedInSteps) {
+  // The first key keeps the file from being dropped as a whole.
+  ASSERT_TRUE(is_success(write_entries(generate_entries(0, 20'000))));
+  ASSERT_TRUE(is_success(erase_range("key0001", "z")));
+  const std::string first_remaining_key = scan_keys("key0001", "z", 0).value();
+  ASSERT_NE(first_remaining_key, "");
+
+  ASSERT_TRUE(is_success(erase_range(first_remaining_key, "z")));
+  EXPECT_EQ(scan_keys("", "z", SIZE_MAX).value(), "key0000");
+}
+
 TEST_F(RocksDbStoreTest, ScanFreesTheSpaceOfValuesThatMergeToAFewBytes) {
   merge_ = [](std::string_view key, std::span<const std::string_view> values) {
     return values.back().ends_with("freed") ? "freed" : concatenate_values(key, values);
