@@ -24,7 +24,7 @@ entries (ADMIN-8) fixes the test, but entries can arrive late. Storage nodes als
 writer's time, so clocks differ by about one round trip, less than two consecutive commits take.
 B9 covers clocks that are further apart, and steps of one clock by over 8 s. A smaller step forward takes up to 200 ms
 to reach the others, so a writer holds its entries for 300 ms after one (`ClockStepDelay`). Slewing was rejected: at
-a safe rate, 5 s would take 17 minutes. Steps under 100 ms, and a second one within 3 s, are not covered.
+a safe rate, 5 s would take 17 minutes. Steps under 100 ms, a second one within 3 s, and a slower relay are not covered.
 
 ## Cost
 

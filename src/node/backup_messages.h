@@ -101,6 +101,7 @@ struct RestoredPageRequest {
 };
 
 struct RestoredPageReply {
+  PageVersion version = 0;
   // See encode_page_image.
   std::string image;
 };

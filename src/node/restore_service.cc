@@ -79,7 +79,7 @@ class RestoreService final : public NodeService, private MessageReceiver {
       database_.read_page(read->page, database_.get_checkpoint().closed_snapshot, "",
                           std::move(completion));
     }));
-    return RestoredPageReply{std::move(page.image)};
+    return RestoredPageReply{page.version, std::move(page.image)};
   }
 
   Result<void> serve_restore(const RestoreRequest& request) override {

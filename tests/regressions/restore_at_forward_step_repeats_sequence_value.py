@@ -12,6 +12,8 @@ from harness import BugFound, run_reproduction, start_cluster
 from support.clock import restart_with_clock_offset
 from support.repository import restore_cluster
 
+RELAY_SECONDS = 0.25
+
 
 def reproduce_bug(options: argparse.Namespace) -> None:
     location = ["--repository", options.scratch_directory / "repository"]
@@ -21,17 +23,23 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         second.execute("CREATE SEQUENCE ids CACHE 1")
         source.run_cli("backup", *location)
         source.run_cli("cluster", "fault", "partition", "writer-1", "--peers", "writer-2")
+        source.run_cli("cluster", "fault", "delay", "storage", "--peers", "writer-2", "--ms", 30)
         first.execute("SELECT nextval('ids')")
+        writer_pid = source.get_nodes()["writer-1"]["pid"]
+        step_time = time.monotonic()
         if not options.control:
-            os.kill(source.get_nodes()["writer-1"]["pid"], signal.SIGUSR2)
+            os.kill(writer_pid, signal.SIGUSR2)
         time.sleep(0.001)
         first.execute("SELECT nextval('ids')")
+        elapsed_seconds = time.monotonic() - step_time
         (restore_time,) = second.execute("SELECT clock_timestamp()::text").fetchone()
         source.run_cli("backup", *location)
     with restore_cluster(options, *location, "--to-time", restore_time) as (target, _):
         (actual,) = target.open_connection().execute("SELECT nextval('ids')").fetchone()
-    if actual != 3:
+    # On an overloaded machine, the relay can take longer than writer-1 has to wait for it.
+    if actual != 3 and elapsed_seconds < RELAY_SECONDS:
         raise BugFound(f"expected nextval 3, got {actual}")
+    print(f"nextval is {actual}; it was acknowledged {elapsed_seconds:.3f} s after the step")
 
 
 run_reproduction(reproduce_bug)

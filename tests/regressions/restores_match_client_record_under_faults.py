@@ -162,6 +162,10 @@ def reproduce_bug(options: argparse.Namespace) -> None:
             "INSERT INTO accounts SELECT id, 0, repeat('x', 500)"
             f" FROM generate_series(0, {ACCOUNT_COUNT - 1}) id"
         )
+        # The catalog then has several pages.
+        cluster.open_connection().execute(
+            "".join(f"CREATE TABLE unused_{index} (id serial PRIMARY KEY);" for index in range(100))
+        )
         scenario = Scenario(options, cluster)
         clients = [
             threading.Thread(target=scenario.run_client, args=(index % WRITER_COUNT,), daemon=True)

@@ -24,8 +24,10 @@ class RestoredPageReader final : public TreeReader {
       reply = take_reply<RestoredPageReply>(node, reports.front());
       if (reply) break;
     }
-    PageHandle page{.id = id, .image = create_empty_page(), .is_committed = true};
-    TRY(apply_redo(make_exclusive(page.image), TRY(std::move(reply)).image));
+    const RestoredPageReply restored = TRY(std::move(reply));
+    PageHandle page{
+        .id = id, .version = restored.version, .image = create_empty_page(), .is_committed = true};
+    TRY(apply_redo(make_exclusive(page.image), restored.image));
     return page;
   }
 

@@ -40,10 +40,18 @@ class VolumeRestore {
     TRY(for_each_segment("verified", [this](SegmentId segment, const std::stop_token& /*stop*/) {
       return compare_replicas(segment);
     }));
-    const bool has_collision =
-        TRY(has_restored_role(client_, config_, placement_, config_.sql_user));
+    // A failure of this check must not withhold the data, because --verify-only does not make it.
+    const Result<bool> has_collision =
+        has_restored_role(client_, config_, placement_, config_.sql_user);
     TRY(send_to_all_nodes(FinishRestore()));
-    if (!has_collision) return {};
+    if (!has_collision) {
+      return make_error(
+          has_collision.error()->code,
+          "the data is restored, but the search for a role {} has failed: {}. If the "
+          "source had that role, change sql_user in the cluster file; then start the nodes",
+          config_.sql_user, has_collision.error()->message);
+    }
+    if (!*has_collision) return {};
     return make_error(
         ErrorCode::kDuplicateObject,
         "the data is restored, but has a role {}, which is the new cluster's sql_user: change "
