@@ -1,8 +1,8 @@
-"""TXN9, LCK3: a READ COMMITTED statement after a lock reads a view that the previous holder replaced.
+"""TXN9, LCK3: after a lock, READ COMMITTED reads a view that the previous holder replaced.
 
 A booking writes a row, and then takes a lock. Meanwhile, under the same lock, another transaction
 points the view `blocked` at a new list, cancels the shipments of those accounts, and commits. The
-booking then reads the view, finds its account not blocked, and inserts a shipment. No fault is injected.
+booking then reads the view, finds its account not blocked, and inserts a shipment.
 
 Expected: the booking sees the new list, as in PostgreSQL, or gets 40001. Actual: it commits.
 --control changes the list by an INSERT instead of CREATE OR REPLACE VIEW.
