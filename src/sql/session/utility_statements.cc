@@ -193,7 +193,7 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::Discard& statem
 
 Result<CommandTag> StatementExecutor::execute_utility(const ast::DeclareCursor& statement,
                                                       Portal& portal) {
-  if (!statement.is_holdable && is_standalone_) {
+  if (!statement.is_holdable && is_standalone_ && !context_.transaction_state.has_other_statement) {
     return make_error(ErrorCode::kNoActiveSqlTransaction,
                       "DECLARE CURSOR can only be used in transaction blocks");
   }

@@ -201,6 +201,13 @@ TEST_F(ExtendedQueryTest, ListsTheOpenCursorsAndPortals) {
   EXPECT_THAT(session_.select_rows(query), has_responses());
 }
 
+TEST_F(ExtendedQueryTest, SeveralStatementsOfAMessageAreABlockForACursor) {
+  const std::string declaration = "DECLARE c CURSOR FOR TABLE parcels";
+  EXPECT_THAT(session_.execute_query(declaration), has_responses("ERROR 25P01"));
+  EXPECT_THAT(session_.execute_query("SET work_mem = '8MB'; " + declaration),
+              has_responses("SET", "DECLARE CURSOR"));
+}
+
 TEST_F(ExtendedQueryTest, DiscardAllMustBeAloneInItsTransaction) {
   for (const char* sql : {"SELECT 1; DISCARD ALL", "DISCARD ALL; SELECT 1"}) {
     EXPECT_EQ(session_.execute_query(sql).back(), "ERROR 25001") << sql;
