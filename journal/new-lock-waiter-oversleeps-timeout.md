@@ -15,7 +15,7 @@ The poll interval grows with the estimated distance to the front, and ignored th
 ## Fix
 
 The remaining `lock_timeout` bounds the interval. A cancel or `statement_timeout`, which was noticed as
-late, now ends the sleep. The number of the queue's leaves bounds the estimate, which counted released requests.
+late, now ends the sleep. The estimate, which counted released requests, was [later removed](new-lock-waiters-starve-lock-holder.md).
 
 ## Cost
 

@@ -15,13 +15,19 @@ Each request also decoded the whole queue twice.
 
 ## Fix
 
-The poll interval grows with the distance to the front, up to 1 s, and the queue is decoded once. On
-an overloaded machine, 3,402 now got the lock within 60 s. A request still reads the whole queue.
+Only the first waiter of each writer polls often. It wakes the next when its wait ends (`LockWaiters`). A request
+that conflicts with the last one of the queue reads only that, if its session holds no other lock.
+
+The first fix lengthened the poll interval with the estimated distance to the front. A grant was then noticed
+up to 1 s late, and each request still read the whole queue.
+
+In one run on an overloaded machine, 5,000 looping clients got 4,666 grants in 21 s, against 944 with the first fix.
+With 3,000 clients, one run of 12 s each gave 1,140 against 1,379. Those two ran in sequence, under varying load.
 
 ## Cost
 
-If the 2,000 requests ahead of a waiter end together, it notices its grant up to 1 s late.
+None. A waiter that holds another lock still reads the whole table in each deadlock search.
 
 ## Test
 
-`LargeBatchTest.DistantLockWaitersPollRarely`
+`LargeBatchTest.DistantLockWaitersPollRarely` and `LargeBatchTest.DistantLockWaiterNoticesItsGrantAtOnce`

@@ -23,24 +23,12 @@ constexpr Duration kPollIntervalPerBlocker = 500us;
 constexpr std::size_t kMaxCountedBlockers = 32;
 constexpr Duration kMaxPollInterval = 25ms;
 constexpr int kPollBackoffDivisor = 8;
-constexpr std::uint64_t kMaxEstimatedBlockers = 2000;
+// A waiter that follows another one of its writer is woken by that one.
+constexpr Duration kFollowerPollInterval = 1000ms;
 
-// Beyond kMaxCountedBlockers, the distance to the front is estimated. Thousands of waiters would
-// otherwise leave the holder no processor time. The positions also count released requests, so the
-// size of the queue bounds the result.
-Result<std::uint64_t> estimate_blocker_count(Transaction& transaction, const LockRequest& request,
-                                             std::span<const LockRequest> blockers) {
-  if (blockers.size() < kMaxCountedBlockers) return blockers.size();
-  return std::min(estimate_distance(blockers.front(), request),
-                  TRY(estimate_max_queue_size(transaction, request.name)));
-}
-
-Duration choose_poll_interval(std::uint64_t distance, std::span<const LockRequest> blockers,
-                              Duration time_since_progress) {
-  return std::max(
-      kPollIntervalPerBlocker * static_cast<int>(std::min(distance, kMaxEstimatedBlockers)),
-      std::min(kMaxPollInterval, kPollIntervalPerBlocker * std::ssize(blockers) +
-                                     time_since_progress / kPollBackoffDivisor));
+Duration choose_poll_interval(std::span<const LockRequest> blockers, Duration time_since_progress) {
+  return std::min(kMaxPollInterval, kPollIntervalPerBlocker * std::ssize(blockers) +
+                                        time_since_progress / kPollBackoffDivisor);
 }
 
 Result<void> erase_requests(TransactionRunner& runner, std::span<const LockRequest> requests) {
@@ -111,6 +99,15 @@ Result<LockManager::RequestState> LockManager::add_request(Transaction& transact
                                                            const LockOptions& options) const {
   if (!options.has_other_requests) request.owner.writer_epoch = manager_.get_writer_epoch();
   TRY(check_epoch(request.owner.writer_epoch));
+  // A request that is sure to wait at the end of its queue does not read the thousands ahead of it.
+  if (!options.is_conditional && !options.has_other_requests && !options.precondition) {
+    const std::optional<LockRequest> last = TRY(read_last_request(transaction, request.name));
+    if (last && last->conflicts_with(request) && !manager_.has_ended(last->owner.writer_epoch)) {
+      assign_position(request, {&*last, 1});
+      TRY(insert_lock_request(transaction, request));
+      return RequestState::kWaiting;
+    }
+  }
   // A refusal validates nothing, so it does not conflict with the holders' transactions.
   LockQueue queue = TRY(read_lock_queue(transaction, request.name, ReadMode::kSnapshot));
   const std::vector<LockRequest> expired_requests = take_expired_requests(queue);
@@ -128,7 +125,10 @@ Result<LockManager::RequestState> LockManager::add_request(Transaction& transact
 }
 
 Result<void> LockManager::wait_for_grant(TransactionRunner& runner, const LockRequest& request,
-                                         const LockOptions& options) const {
+                                         const LockOptions& options) {
+  PollTimer default_timer;
+  PollTimer& timer = options.poll_timer != nullptr ? *options.poll_timer : default_timer;
+  const LockWaiters::Registration registration(waiters_, request, timer);
   const MonotonicTime start_time = loop_.get_time();
   MonotonicTime search_time = start_time;
   MonotonicTime progress_time = start_time;
@@ -137,7 +137,6 @@ Result<void> LockManager::wait_for_grant(TransactionRunner& runner, const LockRe
     std::unique_ptr<Transaction> transaction = TRY(runner.begin({}));
     std::vector<LockRequest> blockers =
         TRY(read_blockers(*transaction, request, kMaxCountedBlockers));
-    const std::uint64_t distance = TRY(estimate_blocker_count(*transaction, request, blockers));
     transaction.reset();
     TRY(check_epoch(request.owner.writer_epoch));
     if (blockers.empty()) return {};
@@ -162,12 +161,16 @@ Result<void> LockManager::wait_for_grant(TransactionRunner& runner, const LockRe
     if (std::exchange(front_position, blockers[0].position) != blockers[0].position) {
       progress_time = now;
     }
-    Duration poll_interval = choose_poll_interval(distance, blockers, now - progress_time);
+    Duration poll_interval = registration.is_first()
+                                 ? choose_poll_interval(blockers, now - progress_time)
+                                 : kFollowerPollInterval;
+    if (options.has_other_requests) {
+      poll_interval = std::min(poll_interval, std::max(options.deadlock_timeout, kMaxPollInterval));
+    }
     if (options.lock_timeout > Duration::zero()) {
       poll_interval = std::min(poll_interval, options.lock_timeout - (now - start_time));
     }
-    options.poll_timer != nullptr ? options.poll_timer->sleep_for(poll_interval)
-                                  : sleep_fiber(poll_interval);
+    timer.sleep_for(poll_interval);
   }
 }
 

@@ -8,7 +8,7 @@
 #include "base/mutex.h"
 #include "runtime/fiber.h"
 #include "txn/lock_table.h"
-#include "txn/poll_timer.h"
+#include "txn/lock_waiters.h"
 
 namespace quorate {
 
@@ -72,7 +72,7 @@ class LockManager {
   Result<RequestState> add_request(Transaction& transaction, LockRequest& request,
                                    const LockOptions& options) const;
   Result<void> wait_for_grant(TransactionRunner& runner, const LockRequest& request,
-                              const LockOptions& options) const;
+                              const LockOptions& options);
   // Moves the requests of ended epochs from queue to the result.
   std::vector<LockRequest> take_expired_requests(LockQueue& queue) const;
   // Removes the requests that ended epochs have left in queues that nobody uses.
@@ -84,6 +84,7 @@ class LockManager {
   std::atomic<std::uint64_t> last_number_ = 0;
   // The last epoch in which erase_expired_requests was started.
   std::atomic<std::uint32_t> swept_epoch_ = 0;
+  LockWaiters waiters_;
   Mutex mutex_;
   // The rows for which a session of this writer is committing an exclusive request.
   std::set<LockName> requested_rows_ ABSL_GUARDED_BY(mutex_);

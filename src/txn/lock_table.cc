@@ -98,15 +98,12 @@ Result<void> validate_lock_queue(Transaction& transaction, const LockName& name)
   return {};
 }
 
-std::uint64_t estimate_distance(const LockRequest& earlier, const LockRequest& later) {
-  return (later.position - earlier.position) / kPositionStep;
-}
-
-Result<std::uint64_t> estimate_max_queue_size(Transaction& transaction, const LockName& name) {
-  constexpr double kRequestsPerLeaf = 160;
-  const double leaf_count =
-      TRY(transaction.estimate_leaf_count(get_lock_tree(name), get_queue_range(name)));
-  return static_cast<std::uint64_t>(std::max(leaf_count, 1.0) * kRequestsPerLeaf);
+Result<std::optional<LockRequest>> read_last_request(Transaction& transaction,
+                                                     const LockName& name) {
+  const auto cursor = transaction.scan(get_lock_tree(name), get_queue_range(name),
+                                       ScanDirection::kBackward, ReadMode::kValidated);
+  if (!TRY(cursor->advance())) return std::nullopt;
+  return TRY(decode<LockRequest>(cursor->get_value()));
 }
 
 Result<std::vector<LockQueue>> read_all_lock_queues(Transaction& transaction) {
@@ -164,6 +161,14 @@ Result<void> insert_lock_request(Transaction& transaction, const LockRequest& re
 Result<void> erase_lock_request(Transaction& transaction, const LockRequest& request) {
   const TreeId tree = get_lock_tree(request.name);
   const std::string key = make_request_key(request);
+  // A holder's upgrade goes directly ahead of the first waiting request, which is exclusive. A
+  // snapshot without that request must have the upgrade, or it would show a grant to the shared
+  // ones behind it.
+  if (request.position > 0 && request.mode == LockMode::kExclusive) {
+    TRY(transaction
+            .scan(tree, {encode(request.name), key}, ScanDirection::kBackward, ReadMode::kValidated)
+            ->advance());
+  }
   // If the outcome of the insertion is unknown, it now precedes this transaction or never commits.
   if (!TRY(transaction.erase(tree, key))) TRY(transaction.get(tree, key, ReadMode::kExclusive));
   return {};

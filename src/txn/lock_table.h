@@ -64,6 +64,9 @@ using LockQueue = std::vector<LockRequest>;
 Result<bool> has_lock_request(TreeReader& view, const LockName& name,
                               absl::FunctionRef<void(TreeId, const PageHandle&)> observe_leaf);
 Result<LockQueue> read_lock_queue(Transaction& transaction, const LockName& name, ReadMode mode);
+// The commit validates the result.
+Result<std::optional<LockRequest>> read_last_request(Transaction& transaction,
+                                                     const LockName& name);
 Result<void> validate_lock_queue(Transaction& transaction, const LockName& name);
 Result<std::vector<LockQueue>> read_all_lock_queues(Transaction& transaction);
 
@@ -87,11 +90,5 @@ Result<void> erase_lock_request(Transaction& transaction, const LockRequest& req
 // Returns whether owner must give up its request to end a deadlock. Of the owners on a cycle of
 // waits, that is the greatest that holds a lock.
 [[nodiscard]] bool is_deadlock_victim(std::span<const LockQueue> queues, const LockOwner& owner);
-
-// Returns about how many requests were appended to their queue after earlier, up to later.
-[[nodiscard]] std::uint64_t estimate_distance(const LockRequest& earlier, const LockRequest& later);
-
-// Returns about how many requests the leaves of a queue can hold, without reading them.
-Result<std::uint64_t> estimate_max_queue_size(Transaction& transaction, const LockName& name);
 
 }  // namespace quorate

@@ -117,6 +117,23 @@ TEST_F(LargeBatchTest, DistantLockWaiterNoticesATimeoutAtOnce) {
   EXPECT_THAT(responses, testing::Contains("ERROR 57014"));
 }
 
+TEST_F(LargeBatchTest, DistantLockWaiterNoticesItsGrantAtOnce) {
+  std::deque<TestSession> holders;
+  for (int count = 0; count < 800; ++count) {
+    holders.emplace_back(database_).run_statements("SELECT pg_advisory_lock_shared(1)");
+  }
+  bool is_granted = false;
+  FiberGroup fibers(loop_, ManualEventLoop::kFiberStackBytes);
+  fibers.spawn([&] {
+    session_.run_statements("SELECT pg_advisory_lock(1)");
+    is_granted = true;
+  });
+  loop_.advance(std::chrono::milliseconds(1));
+  holders.clear();
+  loop_.advance(std::chrono::milliseconds(100));
+  EXPECT_TRUE(is_granted);
+}
+
 TEST_F(LargeBatchTest, ReleasedRequestsDoNotDelayAGrant) {
   std::deque<TestSession> holders;
   for (int count = 0; count < 40; ++count) {
