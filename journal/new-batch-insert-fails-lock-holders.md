@@ -20,8 +20,10 @@ the links of the new pages.
 
 ## Cost
 
-Redo that an image replaces is decoded once. A row that moves to a spilled page still fails its holder.
+Redo that an image replaces is decoded once. A row that moves to a spilled page still fails its holder. So does an
+image that replaces updates. Comparing the row's value there was rejected, because it would miss a lock.
 
 ## Test
 
-`RowLockHolderTest.FollowsItsRowThroughABulkInsertInRandomOrder`
+`RowLockHolderTest.FollowsItsRowThroughABulkInsertInRandomOrder`.
+`tests/known_issues/bulk_change_fails_other_lock_holders.py` shows what remains.

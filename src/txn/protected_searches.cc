@@ -1,6 +1,7 @@
 #include "txn/protected_searches.h"
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <set>
 
@@ -29,8 +30,10 @@ std::set<std::string_view> list_referenced_rows(const RowBuffer& writes) {
 // key check nor FOR SHARE has to change the leaf, and replay ignores such a change.
 class LockRivalCheck {
  public:
-  LockRivalCheck(RowTransaction& transaction, PageTransaction& target, ReadMode mode)
-      : transaction_(transaction),
+  LockRivalCheck(TransactionServices& services, RowTransaction& transaction,
+                 PageTransaction& target, ReadMode mode)
+      : services_(services),
+        transaction_(transaction),
         target_(target),
         mode_(mode),
         referenced_rows_(list_referenced_rows(transaction.get_writes())) {}
@@ -67,6 +70,23 @@ class LockRivalCheck {
     return false;
   }
 
+  // A rival that has inserted the same key fails the commit, unless it has been erased again.
+  Result<bool> may_have_rival_of_insertion(const KeyRead& insertion) {
+    ReadView& view = target_.get_view();
+    if (insertion.on_leaf_conflict == KeyRead::LeafConflict::kFail)
+      return ignores_leaf_change(insertion);
+    if (insertion.on_leaf_conflict != KeyRead::LeafConflict::kIgnore ||
+        insertion.has_same_leaves(view))
+      return false;
+    const PageRead& before = insertion.leaves.front();
+    const PageHandle after = TRY(find_position(view, insertion.tree, insertion.range.begin)).page;
+    if (after.id != before.page || after.image->get_right_sibling() != before.right_sibling)
+      return true;
+    const MonitorScope lock = services_.writer.acquire_lock();
+    return !services_.redo_history.matches_all_redo(after.id, before.version, after.version,
+                                                    std::not_fn(uses_entries));
+  }
+
  private:
   bool ignores_leaf_change(const KeyRead& lock) {
     return transaction_.get_options().is_replayed && !lock.has_same_leaves(target_.get_view());
@@ -84,6 +104,7 @@ class LockRivalCheck {
     return target_.contains(marker.tree, marker.key, mode_);
   }
 
+  TransactionServices& services_;
   RowTransaction& transaction_;
   PageTransaction& target_;
   ReadMode mode_;
@@ -92,7 +113,8 @@ class LockRivalCheck {
 
 }  // namespace
 
-Result<std::vector<const KeyRead*>> list_protected_searches(RowTransaction& transaction,
+Result<std::vector<const KeyRead*>> list_protected_searches(TransactionServices& services,
+                                                            RowTransaction& transaction,
                                                             PageTransaction& target,
                                                             ReadMode mode) {
   std::vector<const KeyRead*> searches;
@@ -105,7 +127,7 @@ Result<std::vector<const KeyRead*>> list_protected_searches(RowTransaction& tran
   }
   if (last_search == nullptr) return searches;
 
-  LockRivalCheck check(transaction, target, mode);
+  LockRivalCheck check(services, transaction, target, mode);
   // For each tree with locks that may have a rival, whether they protect the searches of that tree
   // too.
   std::map<TreeId, bool> passed_trees;
@@ -115,6 +137,10 @@ Result<std::vector<const KeyRead*>> list_protected_searches(RowTransaction& tran
       bool& protects_tree = passed_trees[read.tree];
       protects_tree = protects_tree || read.on_leaf_conflict != KeyRead::LeafConflict::kIsolate ||
                       TRY(check.may_have_rival_of_claim(read));
+    }
+    if (read.is_written && read.kind == KeyRead::Kind::kPresence &&
+        TRY(check.may_have_rival_of_insertion(read))) {
+      passed_trees[read.tree] = true;
     }
     const auto protects_read = [&](const auto& passed) {
       return passed.second || !searched_trees.contains({read.statement_number, passed.first});

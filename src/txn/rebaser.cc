@@ -88,14 +88,16 @@ bool Rebaser::try_rebase_leaf(PageAccess& access, const PageRef& newest) const {
       !has_same_range(*before, *newest) || std::ranges::count(excluded_trees_, access.tree) > 0) {
     return false;
   }
-  access.redo.clear();
+  const std::string old_redo = std::exchange(access.redo, {});
+  bool has_absent_write = false;
   // The keys of other leaves are absent from all three versions.
-  return std::ranges::all_of(keys_, [&](const Key& recorded) {
+  const bool is_rebased = std::ranges::all_of(keys_, [&](const Key& recorded) {
     if (recorded.tree != access.tree) return true;
     const std::string_view key(key_bytes_.data() + recorded.offset, recorded.size);
     const std::optional<std::string_view> old_value = find_value(*before, key);
     if (find_value(*newest, key) != old_value) return false;
     const std::optional<std::string_view> new_value = find_value(*after, key);
+    has_absent_write |= recorded.use == EntryUse::kWrite && !old_value && !new_value;
     if (recorded.use == EntryUse::kExclusiveLock && new_value && new_value == old_value) {
       PageEditor(make_exclusive(access.image), access.redo)
           .apply(
@@ -104,6 +106,8 @@ bool Rebaser::try_rebase_leaf(PageAccess& access, const PageRef& newest) const {
     return (new_value == old_value && recorded.use != EntryUse::kWrite) ||
            replace_entry({make_exclusive(access.image), access.redo}, key, new_value);
   });
+  // The redo must still show that a key was inserted and erased again.
+  return is_rebased && (!has_absent_write || uses_entries(access.redo) || !uses_entries(old_redo));
 }
 
 }  // namespace quorate

@@ -71,4 +71,16 @@ std::vector<PageChange> RedoHistory::find_changes(PageId page, PageVersion versi
   return {};
 }
 
+bool RedoHistory::matches_all_redo(PageId page, PageVersion base_version, PageVersion end_version,
+                                   absl::FunctionRef<bool(std::string_view)> predicate) {
+  if (end_version < base_version || end_version - base_version > kMaxTracedVersionCount)
+    return false;
+  for (PageVersion version = base_version; version < end_version; ++version) {
+    const std::vector<PageChange> changes = find_changes(page, version);
+    const auto change = std::ranges::find(changes, page, &PageChange::page);
+    if (change == changes.end() || change->redo.empty() || !predicate(change->redo)) return false;
+  }
+  return true;
+}
+
 }  // namespace quorate

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <deque>
 #include <string>
@@ -27,6 +28,11 @@ class RedoHistory {
   // Returns the changes of the attempt that replaces version of page, or none if it is unknown.
   // They are valid until the writer's lock is released.
   std::vector<PageChange> find_changes(PageId page, PageVersion version);
+
+  // Returns whether the redo of each version of page from base_version up to end_version is known,
+  // is not empty, and satisfies predicate.
+  bool matches_all_redo(PageId page, PageVersion base_version, PageVersion end_version,
+                        absl::FunctionRef<bool(std::string_view)> predicate);
 
  private:
   struct Chunk {

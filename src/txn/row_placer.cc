@@ -129,8 +129,9 @@ Result<void> RowPlacer::check_reads(PageTransaction& target, bool requires_same_
 
 Result<void> RowPlacer::check_searches(PageTransaction& target, bool checks_all) {
   const std::span<const KeyRead> reads = transaction_.get_reads();
-  std::vector<const KeyRead*> searches = TRY(list_protected_searches(
-      transaction_, target, repeats_reads_ ? ReadMode::kValidated : ReadMode::kUntracked));
+  std::vector<const KeyRead*> searches =
+      TRY(list_protected_searches(services_, transaction_, target,
+                                  repeats_reads_ ? ReadMode::kValidated : ReadMode::kUntracked));
   for (const KeyRead& read : checks_all ? reads : reads.first(0)) {
     if (read.mode == ReadMode::kSkipping) searches.push_back(&read);
   }
@@ -276,6 +277,13 @@ Result<void> RowPlacer::check_keys(const KeyRead& read, PageTransaction& target)
   }
   if (!repeats_reads_) return {};
   if (read.mode == ReadMode::kSnapshot || writes_leaf(read, transaction_.get_writes())) return {};
+  if (read.is_written && read.on_leaf_conflict == kIgnore) {
+    // The lock of a range shows in the redo, which list_protected_searches needs for an erased key.
+    const KeyRange range{read.range.begin, get_next_key(read.range.begin)};
+    return KeyRead{
+        .tree = read.tree, .kind = KeyRead::Kind::kRange, .mode = read.mode, .range = range}
+        .repeat_in(target);
+  }
   return read.repeat_in(target);
 }
 

@@ -40,11 +40,7 @@ Result<bool> has_only_compatible_locks(TransactionServices& services, ReadView& 
                                        ReadView& new_view, const KeyRead& read, PageRead leaf) {
   const PageRef before = TRY(view.read_page(leaf.page)).image;
   const PageHandle after = TRY(new_view.read_page(leaf.page));
-  if (after.version <= leaf.version ||
-      after.version - leaf.version > RedoHistory::kMaxTracedVersionCount ||
-      !has_same_values(*before, *after.image)) {
-    return false;
-  }
+  if (!has_same_values(*before, *after.image)) return false;
   std::optional<std::size_t> excluded_index;
   if (read.mode == ReadMode::kExclusive) {
     if (read.kind == KeyRead::Kind::kRange) return false;
@@ -52,15 +48,14 @@ Result<bool> has_only_compatible_locks(TransactionServices& services, ReadView& 
       excluded_index = before->find_lower_bound(read.range.begin);
   }
   const MonitorScope lock = services.writer.acquire_lock();
-  for (PageVersion version = leaf.version; version < after.version; ++version) {
-    const std::vector<PageChange> changes = services.redo_history.find_changes(leaf.page, version);
-    const auto change = std::ranges::find(changes, leaf.page, &PageChange::page);
-    const std::string_view redo = change == changes.end() ? std::string_view() : change->redo;
-    // A speculation has no redo.
-    if (redo.empty() && new_view.is_speculative()) return new_view.request_restart();
-    if (!has_only_shared_locks(redo, excluded_index)) return false;
-  }
-  return true;
+  const auto is_compatible = [&](std::string_view redo) {
+    return has_only_shared_locks(redo, excluded_index);
+  };
+  if (services.redo_history.matches_all_redo(leaf.page, leaf.version, after.version, is_compatible))
+    return true;
+  // A speculation has no redo.
+  if (new_view.is_speculative()) return new_view.request_restart();
+  return false;
 }
 
 }  // namespace quorate

@@ -1,4 +1,4 @@
-"""Under READ COMMITTED after a write, pg_advisory_lock fails after a slow grant, and keeps the lock.
+"""After a write under READ COMMITTED, a slow pg_advisory_lock fails but keeps the lock.
 
 The statement's reads were confirmed after the grant. --control grants the lock before the
 confirmation is due.

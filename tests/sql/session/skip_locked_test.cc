@@ -476,6 +476,36 @@ TEST_F(SkipLockedTest, ClaimedJobProtectsALaterSearchOfItsQueue) {
   }
 }
 
+TEST_F(SkipLockedTest, InsertedUniqueKeyProtectsALaterSearch) {
+  session_.run_statements("CREATE TABLE mutexes (name text UNIQUE)");
+  const std::string insert = "INSERT INTO mutexes VALUES ('a');";
+  const std::string erase = "DELETE FROM mutexes WHERE name = 'a';";
+  const std::string insert_other = "INSERT INTO mutexes VALUES ('b');";
+  struct Case {
+    std::string sql;
+    std::vector<std::string> rival_messages;
+    std::string_view expected;
+  };
+  for (const Case& test : std::vector<Case>{
+           {insert, {insert + erase}, "ERROR 40001"},
+           {insert, {insert, erase}, "ERROR 40001"},
+           {insert, {"BEGIN;" + insert + erase + insert_other, "COMMIT"}, "ERROR 40001"},
+           {insert, {insert_other}, "COMMIT"},
+           {"SET LOCAL quorate.on_conflict = replay; INSERT INTO depots VALUES (2);",
+            {"INSERT INTO depots VALUES (2); DELETE FROM depots WHERE id = 2"},
+            "ERROR 40001"}}) {
+    session_.run_statements("DELETE FROM mutexes; DELETE FROM jobs");
+    session_.run_statements(
+        fmt::format("BEGIN ISOLATION LEVEL READ COMMITTED; {} {}", test.sql, kClaimJob));
+    peer_.run_statements("INSERT INTO jobs VALUES (1)");
+    for (const std::string& message : test.rival_messages) {
+      peer_.run_statements(message);
+    }
+    EXPECT_THAT(session_.execute_query("COMMIT"), has_responses(test.expected))
+        << test.rival_messages.front();
+  }
+}
+
 TEST_F(SkipLockedTest, ProtectedSearchLosesOnlyToARowThatMayMatch) {
   session_.run_statements(
       "CREATE TABLE tasks (depot_id bigint REFERENCES depots, state varchar, is_done bool, payload "
