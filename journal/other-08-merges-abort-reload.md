@@ -23,7 +23,8 @@ of every writer, for up to 30 min. The others learn of it within 0.5 s, from an 
 
 Two kinds of merge can still fail a transaction on private leaves: that of a much scanned empty leaf, and one
 before the postponement, on another writer or on one that is never idle. Removing
-those needs a placement of private leaves on newer pages.
+those needs a placement of private leaves on newer pages. A lone client that alternates between two writers,
+and moves and scans all 8,000 rows of a table in most transactions, still lost 17 of 261. A merge ran during each.
 
 ## Cost
 
