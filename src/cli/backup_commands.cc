@@ -113,7 +113,7 @@ Result<void> restore_from_repository(RestoreOptions options) {
 Result<void> execute_backup(const BackupOptions& options) {
   client::install_interrupt_handler();
   if (options.repository.empty()) {
-    return create_backup(TRY(resolve_dsns(options.source)).front(), options.output_file);
+    return create_backup(TRY(resolve_dsns(options.source)), options.output_file);
   }
   configure_process("backup");
   return back_up_volume(options.source.get_cluster_file(), Repository(options.repository),

@@ -102,9 +102,10 @@ class BackupJob {
 
 }  // namespace
 
-Result<void> create_backup(const std::string& dsn, const std::filesystem::path& output_file) {
+Result<void> create_backup(std::span<const std::string> dsns,
+                           const std::filesystem::path& output_file) {
   BackupWriter writer = TRY(BackupWriter::create(output_file));
-  return BackupJob(TRY(open_maintenance_session(dsn)), std::move(writer)).run();
+  return BackupJob(TRY(open_any_maintenance_session(dsns)), std::move(writer)).run();
 }
 
 }  // namespace quorate

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <span>
 #include <string>
 
 #include "cli/client/connection.h"
@@ -28,6 +29,15 @@ inline Result<client::Connection> open_maintenance_session(const std::string& ds
   connection.set_timeout(kMaintenanceResponseTimeout);
   TRY(apply_maintenance_settings(connection));
   return connection;
+}
+
+// Returns a session of the first writer that accepts one, or the last error. dsns must not be
+// empty.
+inline Result<client::Connection> open_any_maintenance_session(std::span<const std::string> dsns) {
+  for (const std::string& dsn : dsns.first(dsns.size() - 1)) {
+    if (Result<client::Connection> connection = open_maintenance_session(dsn)) return connection;
+  }
+  return open_maintenance_session(dsns.back());
 }
 
 }  // namespace quorate

@@ -6,9 +6,9 @@
 
 namespace quorate {
 
-Result<void> verify_tables(const std::string& dsn) {
+Result<void> verify_tables(std::span<const std::string> dsns) {
   constexpr auto kTableTimeout = std::chrono::hours(24);
-  client::Connection connection = TRY(open_maintenance_session(dsn));
+  client::Connection connection = TRY(open_any_maintenance_session(dsns));
   connection.set_timeout(kTableTimeout);
   constexpr std::string_view kTables = "pg_class c WHERE relkind = 'r'";
   const client::Rows tables =

@@ -38,7 +38,10 @@ Result<std::int64_t> parse_type_name(std::string_view text) {
     if (name == alias) name = catalog_name;
   }
   for (const TypeInfo& type : get_all_types()) {
-    if (name == type.sql_name) name = type.name;
+    if (name != type.sql_name) continue;
+    // resolve_type refuses a polymorphic type, which a regtype can name.
+    if (!is_array) return get_oid(type.id);
+    name = type.name;
   }
   return get_oid(TRY(resolve_type(name, {}, is_array)).id);
 }

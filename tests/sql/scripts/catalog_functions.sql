@@ -44,3 +44,6 @@ SELECT pg_get_serial_sequence('labels', 'absent');
 
 -- unsupported
 SELECT pg_encoding_to_char(8);
+
+-- The name of a polymorphic type is valid input.
+SELECT id::oid::regtype::text::regtype::oid FROM unnest(ARRAY[2276, 2277, 2283, 2776, 3500, 5077, 5078]) id;
