@@ -14,8 +14,8 @@ Only the archiver compared histories, and a backup runs none if another process 
 
 ## Fix
 
-A backup has its own nodes confirm the archive's last entries, at its start and again once the archive
-includes every entry that wrote its pages.
+A backup has its own nodes confirm the archive's last entries, once the archive has reached their logs at its
+start, so that a resumed backup finds no page file of the copy. It does so again once the archive includes every entry that wrote its pages.
 
 ## Cost
 

@@ -32,9 +32,10 @@ an hour, so the first symptom is reported as ambiguous too.
 ## Cost
 
 A restore by time reads up to about 700 more log files in a repository of two weeks. Some restores near a
-step now need `--occurrence`.
+step now need `--occurrence`, and so can one near the last commit if the archiver's clock is over 8 s behind.
 
 ## Test
 
 `tests/regressions/restore_includes_slow_writers_later_commit.py` and `restore_after_clock_step_omits_commits.py`,
-`ClockStepTest`.
+`ClockStepTest`. `tests/known_issues/restore_misses_clock_step_without_commit.py` shows what remains: a step of which
+the repository has no trace.

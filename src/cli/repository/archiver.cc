@@ -145,14 +145,7 @@ class Archiver {
 
   Result<void> skip_to_chosen_entries(const VolumeStatus& status) {
     TRY(finish_write());
-    for (const DescribedNode& node : status.nodes) {
-      for (Slot slot = 0; slot < kSlotCount; ++slot) {
-        const std::optional<RetainedLog>& log = node.description.logs.at(slot);
-        if (log && log->last_chosen.position > state_.last_headers.at(slot).position) {
-          state_.last_headers.at(slot) = log->last_chosen;
-        }
-      }
-    }
+    state_.last_headers = status.get_last_chosen(state_.last_headers);
     buffer_ = ArchiveBuffer(state_);
     // The skip must survive the deletion of the state file.
     ++state_.end.file_count;

@@ -34,6 +34,18 @@ void OccurrenceTracker::add_entry(const ArchivedEntry& archived, UnixTime passed
   ranges.back().last_header = archived.entry.header;
 }
 
+// A clock that was ahead may have been corrected after the last commit, and then have shown time_.
+void OccurrenceTracker::finish_entries() {
+  const auto [commit_time, previous_complete_time, write_time] = last_commit_;
+  // A lead of up to kMaxClockSkew ends without a step (B8).
+  const bool may_step_back = commit_time - write_time + 2 * kTolerance > kMaxClockSkew.count();
+  // As the only occurrence, it would be used without a question, so the commit must precede it.
+  const UnixTime choice_time = occurrences_.back().is_skipped ? write_time : previous_complete_time;
+  if (may_step_back && choice_time <= time_ && time_ < commit_time) {
+    occurrences_.push_back({.phase = 2 * occurrences_.size(), .last_commit_time = commit_time});
+  }
+}
+
 Phase OccurrenceTracker::get_dependency_phase(const ArchivedEntry& archived) const {
   Phase phase = logs_.at(archived.slot).ranges.back().phase;
   for (Slot slot = 0; slot < kSlotCount; ++slot) {

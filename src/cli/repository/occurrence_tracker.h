@@ -30,6 +30,8 @@ class OccurrenceTracker {
   // Requires that the dependencies of archived were added. It was chosen after the archive had been
   // complete through passed_time.
   void add_entry(const ArchivedEntry& archived, UnixTime passed_time);
+  // Call it once, after the last entry.
+  void finish_entries();
 
   // Returns the last entries through phase.
   [[nodiscard]] LogHeaders get_last_headers(Phase phase) const;

@@ -67,8 +67,9 @@ class RestorePointSearch {
       if (Result<void> result = scan_next_file(); !result) {
         return is_optional ? Result<void>() : std::move(result);
       }
-      if (time ? has_passed_time(*time) : has_reached_end(end)) break;
+      if (time ? has_passed_time(*time) : has_reached_end(end)) return {};
     }
+    tracker_.finish_entries();
     return {};
   }
 

@@ -80,10 +80,11 @@ class VolumeBackup {
 
  private:
   Result<BackupStart> start_or_resume(BackupNumber number) {
-    // Measures the lead of this machine's clock.
-    TRY(wait_for_status({}));
+    // Also measures the lead of this machine's clock. If the archive were behind these entries, it
+    // could be that of a cluster from which this one has diverged.
+    const Snapshot chosen = get_indexes(TRY(wait_for_status({})).get_last_chosen());
     BackupStart start{.backup_id = generate_id(),
-                      .archive = TRY(wait_for_archive(client_.get_cluster_time(), {}))};
+                      .archive = TRY(wait_for_archive(client_.get_cluster_time(), chosen))};
     TRY(confirm_history(start.archive));
     Result<BackupStart> interrupted = read_record<BackupStart>(repository_.get_start_path(number));
     const bool is_full = options_.is_full || number == 1 || (interrupted && !interrupted->since);

@@ -53,6 +53,18 @@ HistoryMatch VolumeStatus::get_match(Slot slot) const {
   return match;
 }
 
+LogHeaders VolumeStatus::get_last_chosen(LogHeaders headers) const {
+  for (const DescribedNode& node : nodes) {
+    for (Slot slot = 0; slot < kSlotCount; ++slot) {
+      const std::optional<RetainedLog>& log = node.description.logs.at(slot);
+      if (log && log->last_chosen.position > headers.at(slot).position) {
+        headers.at(slot) = log->last_chosen;
+      }
+    }
+  }
+  return headers;
+}
+
 Result<std::unique_ptr<VolumeClient>> VolumeClient::create(
     const std::filesystem::path& cluster_file) {
   const ClusterConfig config = TRY(load_cluster_file(cluster_file));

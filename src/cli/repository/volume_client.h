@@ -29,6 +29,8 @@ struct VolumeStatus {
 
   // Returns kSame if any node does for that log, or else kOther if any node does.
   [[nodiscard]] HistoryMatch get_match(Slot slot) const;
+  // Returns, for each log, the later of headers and the last entry that a node knows to be chosen.
+  [[nodiscard]] LogHeaders get_last_chosen(LogHeaders headers = {}) const;
 };
 
 // Calls the storage nodes of a cluster file, which it reloads to follow new nodes and certificates.

@@ -63,13 +63,26 @@ TEST_F(ClockStepTest, StepOverATimeIsNoOccurrence) {
   archive_commits(101, 110);
   archive_commits(111, 115, 3600);
   write_log_file(130 * kSecond);
-  EXPECT_THAT(get_restore_error(125 * kSecond), HasSubstr("stepped over --to-time"));
+  EXPECT_EQ(describe_restore(125 * kSecond), "backups 1-1, entries 15 0 0");
   archive_commits(131, 150);
   for (const UnixTime second : {110, 125, 140}) {
     EXPECT_EQ(get_restore_error(second * kSecond), "") << second;
   }
   EXPECT_EQ(describe_restore(125 * kSecond), "backups 1-1, entries 15 0 0");
   EXPECT_EQ(describe_restore(140 * kSecond), "backups 1-1, entries 25 0 0");
+}
+
+TEST_F(ClockStepTest, TimeThatNeverOccurredIsReported) {
+  archive_commits(101, 110);
+  archive_commits(111, 140, 3600);
+  EXPECT_THAT(get_restore_error(125 * kSecond), HasSubstr("stepped over --to-time"));
+}
+
+TEST_F(ClockStepTest, TimeMayRepeatAfterTheLastCommitOfAClockThatWasAhead) {
+  archive_commits(101, 160, 45);
+  write_log_file(180 * kSecond);
+  EXPECT_THAT(get_restore_error(170 * kSecond), HasSubstr("is ambiguous"));
+  EXPECT_EQ(describe_restore(170 * kSecond, 2), "backups 1-1, entries 60 0 0");
 }
 
 TEST_F(ClockStepTest, CommitThatFollowsALaterEntryIsOmittedDespiteItsTime) {
@@ -98,7 +111,8 @@ TEST_F(ClockStepTest, ConstantLeadOverTheArchiverIsNoStep) {
   archive_commits(101, 120, 30);
   write_log_file(170 * kSecond);
   archive_commits(171, 220, 30);
-  for (UnixTime second = 130; second <= 220; ++second) {
+  // No commit shows that the lead lasted through second 220.
+  for (UnixTime second = 130; second < 220; ++second) {
     EXPECT_EQ(get_restore_error(second * kSecond), "") << second;
   }
 }
