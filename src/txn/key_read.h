@@ -46,6 +46,11 @@ struct KeyRead {
     return mode == ReadMode::kUntracked && kind != Kind::kRange;
   }
 
+  // Returns whether it loses only to a lock or deletion of its key, as a foreign key check does.
+  [[nodiscard]] bool is_key_check() const {
+    return mode == ReadMode::kValidated && kind == Kind::kPresence;
+  }
+
   [[nodiscard]] bool has_same_leaves(ReadView& later_view) const;
 
   // Returns a key for which later_view gives another result than view, in which the read was made.

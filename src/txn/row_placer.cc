@@ -33,11 +33,6 @@ bool is_checked(const KeyRead& read) {
          (read.mode == ReadMode::kValidated && read.kind != KeyRead::Kind::kPresence);
 }
 
-// Returns whether read loses only to a lock or deletion of its key, as a foreign key check does.
-bool is_key_check(const KeyRead& read) {
-  return read.mode == ReadMode::kValidated && read.kind == KeyRead::Kind::kPresence;
-}
-
 // Separates a row from those that concurrent transactions have written, so that they share no page.
 Result<void> isolate_row(const KeyRead& read, PageTransaction& target) {
   if (read.mode != ReadMode::kExclusive || read.has_same_leaves(target.get_view())) return {};
@@ -307,7 +302,7 @@ Result<std::optional<std::string>> RowPlacer::find_changed_key(const KeyRead& re
   TRY(target.check_for_interrupt());
   TRY(check_schema(read.tree));
   if (read.has_same_leaves(new_view)) return std::nullopt;
-  if (is_key_check(read)) {
+  if (read.is_key_check()) {
     const TreeKey marker = locate_marker(read.tree, read.range.begin);
     if (TRY(has_key_marker_changed(view_, new_view, marker)) ||
         services_.marker_notices.has_changed_since(marker, view_.get_snapshot())) {
@@ -332,10 +327,11 @@ Failure RowPlacer::record_conflict(AbortCause cause) {
 
 void RowPlacer::record_first_changed_leaf() {
   for (const KeyRead& read : transaction_.get_reads()) {
-    if (!is_checked(read)) continue;
+    const bool is_lost_search = read.mode == ReadMode::kSkipping && transaction_.has_stale_search();
+    if (!is_checked(read) && !is_lost_search) continue;
     for (const PageRead& leaf : read.leaves) {
       if (writer_.get_reader().find_newest_version(leaf.page) > leaf.version) {
-        record_conflict(read.tree, leaf.page);
+        record_conflict(read.tree, leaf.page, is_lost_search ? &read : nullptr);
         return;
       }
     }
@@ -348,15 +344,15 @@ WriteSet RowPlacer::list_checked_leaves() const {
   // Reserving a parent's leaf delays its other users, so only a loss on a parent justifies it.
   const bool has_lost_key_check = std::ranges::any_of(
       transaction_.get_reads(),
-      [&](const KeyRead& read) { return read.tree == conflict_->tree && is_key_check(read); });
+      [&](const KeyRead& read) { return read.tree == conflict_->tree && read.is_key_check(); });
   // The same applies to the leaves that the workers of a queue share.
   const auto is_like_lost_read = [lost = conflict_->queue_read](const KeyRead& read) {
     return lost != nullptr &&
-           (lost->mode == ReadMode::kSkipping ? read.statement_number != 0
+           (lost->mode == ReadMode::kSkipping ? read.mode == ReadMode::kSkipping
                                               : read.on_leaf_conflict == kIsolate);
   };
   for (const KeyRead& read : transaction_.get_reads()) {
-    if (!is_checked(read) && !(has_lost_key_check && is_key_check(read)) &&
+    if (!is_checked(read) && !(has_lost_key_check && read.is_key_check()) &&
         !is_like_lost_read(read))
       continue;
     for (const PageRead& leaf : read.leaves) {

@@ -252,6 +252,7 @@ Result<void> RowTransaction::compare_reads(std::uint64_t first_number, const Syn
     is_stale_ = read.mode == ReadMode::kSkipping
                     ? TRY(read.find_missed_key(view, later_view, *this, untracked_keys)).has_value()
                     : TRY(read.find_changed_key(view, later_view, *this)).has_value();
+    has_stale_search_ = is_stale_ && read.mode == ReadMode::kSkipping;
   }
   return {};
 }

@@ -117,6 +117,8 @@ class RowTransaction final : public Transaction {
   // committed. Requires finish_execution.
   [[nodiscard]] bool has_buffered_work();
   [[nodiscard]] std::span<KeyRead> get_reads() { return reads_.get_reads_from(0); }
+  // Returns whether a kSkipping read has turned out to have missed an earlier commit.
+  [[nodiscard]] bool has_stale_search() const { return has_stale_search_; }
   // Returns whether it has marked kBarrierTree.
   [[nodiscard]] bool has_barrier() const { return has_barrier_; }
   [[nodiscard]] const RowBuffer& get_writes() const { return writes_; }
@@ -207,6 +209,7 @@ class RowTransaction final : public Transaction {
   MonotonicTime last_confirmation_time_;
   bool has_tried_to_write_ = false;
   bool is_stale_ = false;
+  bool has_stale_search_ = false;
   absl::btree_map<TreeKey, IsolatedKey> isolated_keys_;
   std::vector<SharedRowLock> shared_locks_;
 };

@@ -89,8 +89,8 @@ bool Runner::postpone_turn(Transaction& transaction) {
   // Null for the copy of a snapshot in which a portal runs.
   auto* const rows = dynamic_cast<RowTransaction*>(&transaction);
   const auto uses_lost_page = [&](const KeyRead& read) {
-    return std::ranges::find_first_of(read.leaves, last_lost_pages_, {}, &PageRead::page) !=
-           read.leaves.end();
+    return !read.is_key_check() && std::ranges::find_first_of(read.leaves, last_lost_pages_, {},
+                                                              &PageRead::page) != read.leaves.end();
   };
   if (!retry_state_.ticket || rows == nullptr || !rows->can_advance_snapshot() ||
       std::ranges::any_of(rows->get_reads(), uses_lost_page)) {

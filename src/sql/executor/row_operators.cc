@@ -165,6 +165,7 @@ class LockOperator final : public Operator {
   }
 
   void limit_rows(std::size_t row_count) override {
+    row_limit_ = row_count;
     const auto skips_rows = [](const plan::LockedTable& locked) {
       return locked.lock.policy == RowLockPolicy::kSkipLocked;
     };
@@ -182,14 +183,33 @@ class LockOperator final : public Operator {
           *table, get_frame().slots[key_slot].get_string(), lock.mode));
       if (outcome == RowLockOutcome::kAcquired) continue;
       if (lock.policy == RowLockPolicy::kSkipLocked) return false;
-      if (outcome == RowLockOutcome::kRowChanged) return make_conflict_error("a concurrent update");
+      if (outcome == RowLockOutcome::kRowChanged) {
+        static_cast<void>(lock_remaining_leaves());
+        return make_conflict_error("a concurrent update");
+      }
       return make_error(ErrorCode::kLockNotAvailable,
                         R"(could not obtain lock on row in relation "{}")", table->name);
     }
     return true;
   }
 
+  // A retry reserves the leaves that its loser has locked. Without this, each would get one row
+  // further.
+  Result<void> lock_remaining_leaves() {
+    constexpr std::size_t kMaxRowCount = 1024;
+    std::size_t row_count = 0;
+    do {
+      for (const auto& [table, key_slot, lock] : lock_.tables) {
+        TRY(get_frame().context->transaction->get(table->get_clustered_index().tree,
+                                                  get_frame().slots[key_slot].get_string(),
+                                                  lock.mode));
+      }
+    } while (++row_count < std::min(row_limit_, kMaxRowCount) && TRY(get_input().advance()));
+    return {};
+  }
+
   const plan::Lock& lock_;
+  std::size_t row_limit_ = SIZE_MAX;
 };
 
 }  // namespace
