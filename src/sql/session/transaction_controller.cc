@@ -141,7 +141,8 @@ Result<void> TransactionController::record_plan(const Plan& plan) {
   std::optional<ReadMode> guard_mode;
   if (context_.settings.is_serializable()) {
     guard_mode = ReadMode::kValidated;
-  } else if (is_interactive() && !state_.is_single_query) {
+  } else if (is_interactive() ? !state_.is_single_query
+                              : state_.lock_restart_count == kMaxLockRestartCount) {
     // The commit validates it if it validates the rows of this statement.
     guard_mode = ReadMode::kSnapshot;
   }
