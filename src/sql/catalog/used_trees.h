@@ -7,6 +7,7 @@
 #include <memory>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "sql/catalog/catalog.h"
 #include "txn/transaction.h"
@@ -58,6 +59,17 @@ class UsedTrees {
     }
   }
   void record_alteration(ObjectId table_id) { altered_table_ids_.insert(table_id); }
+  // For the untracked scan of a new index or constraint, which the commit repeats.
+  void record_schema_scan(const TableSchema& table) {
+    schema_scans_.push_back({table.id, table.get_clustered_index().tree, TreeId::kNone, true});
+  }
+  // Makes those scans count as reads of a dropped index, so that the commit locks their tables.
+  void lock_schema_scans() {
+    for (const Read& scan : std::exchange(schema_scans_, {})) {
+      reads_.push_back(scan);
+      record_alteration(scan.table_id);
+    }
+  }
   void record_counter_read(const std::string& counter_key) {
     if (!has_read_counter(counter_key)) read_counter_keys_.push_back(counter_key);
   }
@@ -108,6 +120,7 @@ class UsedTrees {
 
   void clear() {
     reads_.clear();
+    schema_scans_.clear();
     written_trees_.clear();
     read_counter_keys_.clear();
     altered_table_ids_.clear();
@@ -131,6 +144,7 @@ class UsedTrees {
   };
 
   absl::InlinedVector<Read, 16> reads_;
+  std::vector<Read> schema_scans_;
   absl::InlinedVector<WrittenTree, 8> written_trees_;
   absl::InlinedVector<std::string, 4> read_counter_keys_;
   std::set<ObjectId> altered_table_ids_;

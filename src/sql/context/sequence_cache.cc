@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "sql/catalog/system_trees.h"
+#include "sql/context/auxiliary_commit.h"
 #include "sql/context/session_context.h"
 #include "txn/conflict_error.h"
 
@@ -203,13 +204,13 @@ Result<std::int64_t> SequenceCache::prepare_change(const SequenceSchema& sequenc
   const bool has_unused_values =
       range.remaining_count > 0 && range.parameters == parameters && !parameters.cache_size;
   SequenceCounter counter;
-  TRY(context_.independent_runner->run_one_shot(
+  TRY(convert_unknown_outcome(context_.independent_runner->run_one_shot(
       {.is_strong = true}, [&](Transaction& transaction) -> Result<void> {
         counter = TRY(read_counter(transaction, parameters));
         if (!has_unused_values || counter != range.counter) return {};
         counter.last_value = range.next_value - parameters.increment;
         return write_counter(transaction, parameters, counter);
-      }));
+      })));
   return counter.last_value;
 }
 
@@ -339,7 +340,7 @@ Result<SequenceCache::Range> SequenceCache::reserve_range(const SequenceSchema& 
                                                           const Range& previous) {
   Range range{.reservation_time = context_.shared.loop.get_time(),
               .statement_number = statement_number_};
-  TRY(context_.independent_runner->run_one_shot({}, [&](Transaction& transaction) -> Result<void> {
+  const auto reserve_values = [&](Transaction& transaction) -> Result<void> {
     // RESTART and DROP erase the old counter, which would then read as a new one. So the definition
     // comes from the same snapshot as the counter.
     const VersionedCatalog& newest = *TRY(update_newest_catalog(transaction));
@@ -354,7 +355,8 @@ Result<SequenceCache::Range> SequenceCache::reserve_range(const SequenceSchema& 
     TRY(check_counter_advances(sequence, *newest.catalog, range.parameters, counter,
                                range.counter));
     return write_counter(transaction, range.parameters, range.counter);
-  }));
+  };
+  TRY(convert_unknown_outcome(context_.independent_runner->run_one_shot({}, reserve_values)));
   return range;
 }
 

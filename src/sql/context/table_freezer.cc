@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/catalog/catalog_store.h"
+#include "sql/context/auxiliary_commit.h"
 #include "sql/context/session_context.h"
 #include "sql/ddl/schema_proposal.h"
 #include "sql/ddl/table_additions.h"
@@ -140,12 +141,7 @@ Result<void> TableFreezer::freeze_tables(const std::set<ObjectId>& table_ids, Du
         const auto catalog = TRY(context_.shared.catalogs.get_catalog(transaction));
         return publish_freeze(transaction, *catalog, id, table_ids, timeout);
       });
-  if (!result) {
-    // The client's transaction has written nothing.
-    ErrorCode& code = result.error()->code;
-    if (code == ErrorCode::kOutcomeUnknown) code = ErrorCode::kUnavailable;
-    return result;
-  }
+  TRY(convert_unknown_outcome(std::move(result)));
   for (const ObjectId table_id : table_ids) {
     context_.freezes.published[table_id] = {id, follows_snapshot};
   }

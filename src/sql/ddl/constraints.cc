@@ -303,6 +303,7 @@ Result<ExistingRows> choose_existing_rows(CatalogEditor& editor, const TableSche
 ReadMode prepare_scan(CatalogEditor& editor, const TableSchema& table, ExistingRows existing_rows) {
   if (existing_rows == ExistingRows::kLocked) return ReadMode::kExclusive;
   editor.get_result().unlocked_table_ids.push_back(table.id);
+  editor.get_context().used_trees.record_schema_scan(table);
   return ReadMode::kUntracked;
 }
 

@@ -385,6 +385,7 @@ Result<void> TransactionController::execute_savepoint_command(
   if (has_snapshot()) context_.transaction->roll_back_to(savepoint->id);
   context_.settings.roll_back_to(savepoint->settings);
   restore_catalog(savepoint->catalog);
+  if (context_.settings.is_serializable()) context_.used_trees.lock_schema_scans();
   context_.foreign_key_events.clear();
   context_.written_rows.roll_back_to(savepoint->write_count);
   state_.constraint_modes = savepoint->constraint_modes;

@@ -352,5 +352,20 @@ TEST_F(TableRemovalTest, DropIdentityDropsTheSequenceOfItsOwnSchema) {
               has_responses("invoice_id_seq|NULL"));
 }
 
+TEST_P(TableExclusionTest, SerializableScanOfARolledBackConstraintIsValidated) {
+  for (const auto& [isolation, response] :
+       {std::pair("SERIALIZABLE", "ERROR 40001"), {"REPEATABLE READ", "COMMIT"}}) {
+    create_tables();
+    migrator_->run_statements(fmt::format(
+        "BEGIN ISOLATION LEVEL {}; SAVEPOINT probe; ALTER TABLE inbox ADD CHECK (amount > 0);"
+        "ROLLBACK TO probe; INSERT INTO archive VALUES (0, 42)",
+        isolation));
+    run_write(
+        "BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE archive;"
+        "INSERT INTO inbox VALUES (9999, -1); COMMIT");
+    EXPECT_THAT(migrator_->execute_query("COMMIT"), has_responses(response));
+  }
+}
+
 }  // namespace
 }  // namespace quorate

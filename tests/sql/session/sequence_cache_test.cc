@@ -1,6 +1,7 @@
 #include <set>
 
 #include "tests/sql/session/session_fixture.h"
+#include "tests/support/engine/test_volume.h"
 
 namespace quorate {
 namespace {
@@ -128,6 +129,15 @@ TEST_F(SequenceCacheTest, QueryAfterASchemaChangeSkipsAnOutdatedRange) {
   generate_values(peer_, 3);
   session_.run_statements("BEGIN; ALTER SEQUENCE ids RENAME TO old_ids");
   EXPECT_THAT(session_.select_rows("SELECT nextval('old_ids')"), has_responses("11"));
+}
+
+TEST_F(SequenceCacheTest, UnknownOutcomeOfAReservationIsNotThatOfItsTransaction) {
+  simulation::SimulatedCluster& cluster = writer_.get_volume().get_cluster();
+  const auto filter = cluster.add_filter([](const simulation::Envelope& envelope) {
+    return envelope.get_if<AppendRequest>() == nullptr;
+  });
+  EXPECT_THAT(session_.execute_query("SELECT nextval('ids')"), has_responses("ERROR 57P03"));
+  cluster.remove_filter(filter);
 }
 
 TEST_F(SequenceCacheTest, LastValueIsTheNewestButDoesNotFallInAReadOnlyTransaction) {
