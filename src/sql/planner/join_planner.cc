@@ -20,6 +20,8 @@ using plan::take_elements;
 
 // The search for an order takes cubic time, so larger joins run in the order written.
 constexpr std::size_t kMaxReorderedInputCount = 16;
+// Each guarded key has its own copy of the guards.
+constexpr std::size_t kMaxGuardedKeyCount = 8;
 
 std::vector<Expression> take_conjuncts_not_reading(const SlotSet& slots,
                                                    std::vector<Expression>& conjuncts) {
@@ -28,13 +30,44 @@ std::vector<Expression> take_conjuncts_not_reading(const SlotSet& slots,
   });
 }
 
+// A hashed join computes the key of a left row before any other condition. This makes key NULL for
+// the rows that a condition on them alone rejects. key_index is that of its conjunct.
+void guard_left_key(const plan::Join& join, std::size_t key_index, const SlotSet& right_slots,
+                    Expression& key) {
+  std::vector<Expression> guards;
+  for (std::size_t index = 0; index < join.conjuncts.size(); ++index) {
+    const Expression& conjunct = join.conjuncts[index];
+    if (!has_intersection(get_read_slots(conjunct), right_slots) && !is_volatile(conjunct) &&
+        !has_subquery(conjunct) && (index < key_index || !can_fail(conjunct))) {
+      guards.push_back(conjunct);
+    }
+  }
+  if (guards.empty()) return;
+  const Type type = key.type;
+  key = plan::make_expression(
+      plan::Construct::kCase, type,
+      Expression{
+          .node = plan::Construct::kAnd, .type = plan::kBooleanType, .operands = std::move(guards)},
+      std::move(key), plan::make_expression(plan::Constant{}, type));
+}
+
 void extract_keys(plan::Join& join, const SlotSet& left_slots, const SlotSet& right_slots) {
   join.is_hashed = true;
-  std::erase_if(join.conjuncts, [&](const Expression& conjunct) {
-    std::optional<plan::JoinKey> key = find_join_key(conjunct, left_slots, right_slots);
-    if (key) join.keys.push_back(std::move(*key));
-    return key.has_value();
-  });
+  std::vector<Expression> other_conjuncts;
+  for (std::size_t index = 0; index < join.conjuncts.size(); ++index) {
+    std::optional<plan::JoinKey> key =
+        find_join_key(join.conjuncts[index], left_slots, right_slots);
+    if (!key) {
+      other_conjuncts.push_back(join.conjuncts[index]);
+      continue;
+    }
+    if (join.stops_at_first_match() && join.keys.size() < kMaxGuardedKeyCount &&
+        can_fail(key->left)) {
+      guard_left_key(join, index, right_slots, key->left);
+    }
+    join.keys.push_back(std::move(*key));
+  }
+  join.conjuncts = std::move(other_conjuncts);
 }
 
 // Returns whether root reads one table, and neither it nor conjuncts have an excluded condition.

@@ -42,3 +42,15 @@ SELECT n, n FROM (SELECT id + 0 AS id, nextval('numbers') + 1 AS n FROM lines) A
 -- A guard can follow the condition that it guards.
 SELECT id FROM lines WHERE cost / quantity > 1 AND quantity <> 0;
 SELECT id FROM events WHERE (body ->> 'value')::int > 5 AND body ->> 'value' ~ '^[0-9]+$';
+
+-- A condition on the outer row guards the key of a hashed EXISTS.
+CREATE TABLE invoices (id int PRIMARY KEY, number int);
+CREATE TABLE remarks (id int PRIMARY KEY, kind text, target text);
+INSERT INTO invoices VALUES (1, 7);
+INSERT INTO remarks VALUES (1, 'invoice', '7'), (2, 'depot', 'north'), (3, 'invoice', '8'), (4, NULL, '7');
+SELECT id FROM remarks r WHERE EXISTS (
+  SELECT FROM invoices WHERE r.kind = 'invoice' AND number = r.target::int LIMIT 1) ORDER BY id;
+SELECT id FROM remarks r WHERE EXISTS (
+  SELECT FROM invoices WHERE number = r.target::int AND r.kind = 'invoice') ORDER BY id;
+SELECT id FROM remarks r WHERE EXISTS (
+  SELECT FROM invoices WHERE r.target ~ '^[0-9]+$' AND number = r.target::int) ORDER BY id;
