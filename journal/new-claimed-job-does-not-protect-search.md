@@ -29,4 +29,4 @@ worker commits is not noticed.
 
 ## Test
 
-`SkipLockedTest.ClaimedJobProtectsALaterSearchOfItsQueue`
+`SkipLockedTest.ClaimedJobProtectsALaterSearchOfItsQueue`. `tests/known_issues/new_job_fails_protected_search.py` shows the cost.

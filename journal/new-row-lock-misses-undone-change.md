@@ -20,7 +20,8 @@ them from the snapshot on. A write counts as a change, and a lock does not, as i
 that difference in its redo.
 
 If the history does not tell, the lock is granted, and the commit also validates the reads of the first
-statement. The result is then that of a later snapshot.
+statement. The result is then that of a later snapshot. An independent model tester showed that this must include
+the searches of `SKIP LOCKED` (`tests/regressions/unknown_redo_leaves_search_unchecked.py`).
 
 | Rejected | Why |
 |---|---|

@@ -30,9 +30,11 @@ locks that row.
 
 `FOR SHARE` reads the lock table once per row. The commit of an interactive one takes one more round trip.
 The commit of a named one writes its leaf, which fails a concurrent large transaction that has locked or written
-that leaf. Earlier releases apply the new redo, and count it as a lock of the whole leaf.
+that leaf. In two runs of shared lockers on one leaf, they committed about half as often, and a one-shot query of
+50 ms a seventh as often. Earlier releases apply the new redo, and count it as a lock of the whole leaf.
 
 ## Test
 
 `SkipLockedTest.SharedLockThatCommitsFirstFailsOnlyTheExclusiveHolderOfItsRow` and
-`SkipLockedTest.SharedHolderThatCommitsFirstFailsOnlyTheExclusiveLockersOfItsRow`
+`SkipLockedTest.SharedHolderThatCommitsFirstFailsOnlyTheExclusiveLockersOfItsRow`.
+`tests/known_issues/named_shared_lock_fails_large_transaction.py` shows the cost.

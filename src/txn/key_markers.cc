@@ -48,6 +48,10 @@ TreeKey locate_shared_lock_marker(TreeId tree) {
   return {get_marker_tree(tree, 0), encode(tree) + encode(kMarkersPerTree)};
 }
 
+TreeKey locate_key_conflict_marker(TreeId tree) {
+  return {get_marker_tree(tree, 0), encode(tree) + encode(kMarkersPerTree + 1)};
+}
+
 Result<void> set_shared_lock_marker(Transaction& transaction, TreeReader& view,
                                     const TreeKey& marker) {
   if (TRY(find_position(view, marker.tree, marker.key)).has_key(marker.key)) return {};

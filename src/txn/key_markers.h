@@ -24,7 +24,10 @@ Result<bool> has_key_marker_changed(TreeReader& view, TreeReader& later_view,
 
 // FOR SHARE writes nothing else. This marker is set by the first one on a row of tree, and stays.
 [[nodiscard]] TreeKey locate_shared_lock_marker(TreeId tree);
-// Sets that marker through transaction, unless view has it.
+// The same for an insertion that finds its key in the unique index tree. PostgreSQL would make it
+// wait for an open transaction that has erased the key.
+[[nodiscard]] TreeKey locate_key_conflict_marker(TreeId tree);
+// Sets either marker through transaction, unless view has it.
 Result<void> set_shared_lock_marker(Transaction& transaction, TreeReader& view,
                                     const TreeKey& marker);
 

@@ -36,6 +36,8 @@ struct KeyRead {
   // For a kSkipping read after the first writing statement under READ COMMITTED, the number of its
   // statement. Otherwise zero.
   std::uint32_t statement_number = 0;
+  // The number of buffered writes that precede it.
+  std::uint32_t write_count = 0;
   KeyRange range;
   // The leaves that were searched. While they are unchanged, no entries have to be compared.
   absl::InlinedVector<PageRead, 1> leaves;

@@ -240,6 +240,11 @@ Result<void> PageTransaction::record_shared_lock(TreeId tree, std::uint32_t rela
   return set_shared_lock_marker(*this, view_, locate_shared_lock_marker(tree));
 }
 
+Result<void> PageTransaction::record_key_conflict(TreeId tree) {
+  if (has_allocated(tree)) return {};
+  return set_shared_lock_marker(*this, *this, locate_key_conflict_marker(tree));
+}
+
 Result<void> PageTransaction::log_shared_lock(TreeId tree, std::string_view key) {
   TRY(begin_operation(tree));
   EntryPosition position = TRY(find_position(*this, tree, key));

@@ -87,6 +87,20 @@ class LockRivalCheck {
                                                     std::not_fn(uses_entries));
   }
 
+  // Returns the index of the first write below end_index that erases a key which a rival may have
+  // tried to insert, or SIZE_MAX.
+  Result<std::size_t> find_contended_erase(std::size_t end_index) {
+    const RowBuffer& writes = transaction_.get_writes();
+    std::set<TreeId> checked_trees;
+    for (std::size_t index = 0; index < std::min(end_index, writes.get_write_count()); ++index) {
+      const RowBuffer::Write& write = writes.get_write(index);
+      if (write.value || !checked_trees.insert(write.tree).second) continue;
+      const TreeKey marker = locate_key_conflict_marker(write.tree);
+      if (TRY(target_.contains(marker.tree, marker.key, mode_))) return index;
+    }
+    return SIZE_MAX;
+  }
+
  private:
   bool ignores_leaf_change(const KeyRead& lock) {
     return transaction_.get_options().is_replayed && !lock.has_same_leaves(target_.get_view());
@@ -128,6 +142,7 @@ Result<std::vector<const KeyRead*>> list_protected_searches(TransactionServices&
   if (last_search == nullptr) return searches;
 
   LockRivalCheck check(services, transaction, target, mode);
+  const std::size_t erase_index = TRY(check.find_contended_erase(last_search->write_count));
   // For each tree with locks that may have a rival, whether they protect the searches of that tree
   // too.
   std::map<TreeId, bool> passed_trees;
@@ -145,7 +160,8 @@ Result<std::vector<const KeyRead*>> list_protected_searches(TransactionServices&
     const auto protects_read = [&](const auto& passed) {
       return passed.second || !searched_trees.contains({read.statement_number, passed.first});
     };
-    if (read.statement_number != 0 && std::ranges::any_of(passed_trees, protects_read)) {
+    if (read.statement_number != 0 &&
+        (read.write_count > erase_index || std::ranges::any_of(passed_trees, protects_read))) {
       searches.push_back(&read);
     }
     if (&read == last_search) break;

@@ -2,7 +2,7 @@
 
 // The commit normally ignores the rows that a search of SKIP LOCKED has missed since its statement.
 // But under READ COMMITTED, PostgreSQL would have made the writer of such a row wait for an earlier
-// row lock or inserted unique key of the transaction, if it needed that too.
+// row lock or unique key of the transaction, if it needed that too.
 
 #include <vector>
 

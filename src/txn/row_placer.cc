@@ -119,7 +119,8 @@ Result<void> RowPlacer::check_reads(PageTransaction& target, bool requires_same_
       TRY(check_keys(read, target));
   }
   return check_searches(target,
-                        requires_same_reads && !transaction_.get_options().is_read_committed);
+                        transaction_.validates_first_statement() ||
+                            (requires_same_reads && !transaction_.get_options().is_read_committed));
 }
 
 Result<void> RowPlacer::check_searches(PageTransaction& target, bool checks_all) {

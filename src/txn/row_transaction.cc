@@ -190,7 +190,16 @@ void RowTransaction::mark_isolated_reads() {
   }
 }
 
+Result<void> RowTransaction::set_key_conflict_markers() {
+  for (const TreeId tree : key_conflict_trees_) {
+    if (pages_->has_allocated(tree)) continue;
+    TRY(set_shared_lock_marker(*this, pages_->get_view(), locate_key_conflict_marker(tree)));
+  }
+  return {};
+}
+
 Result<void> RowTransaction::finish_execution() {
+  TRY(set_key_conflict_markers());
   TRY(enforce_limits());
   reads_.end_read();
   if (!is_buffering_ && !savepoints_.empty()) TRY(pages_->release_all_savepoints());
@@ -287,7 +296,8 @@ KeyRead RowTransaction::make_read(TreeId tree, KeyRead::Kind kind, ReadMode mode
       .kind = kind,
       .mode = mode,
       .on_leaf_conflict = is_lock ? kFail : kIgnore,
-      .statement_number = static_cast<std::uint32_t>(is_later_search(mode) ? statement_count_ : 0)};
+      .statement_number = static_cast<std::uint32_t>(is_later_search(mode) ? statement_count_ : 0),
+      .write_count = static_cast<std::uint32_t>(writes_.get_write_count())};
 }
 
 Result<std::optional<std::string_view>> RowTransaction::read_key(KeyRead read,

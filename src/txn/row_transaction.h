@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <memory>
+#include <set>
 
 #include "txn/read_log.h"
 #include "txn/row_buffer.h"
@@ -75,6 +76,10 @@ class RowTransaction final : public Transaction {
                         const std::vector<TreeRange>& ranges) override {
     isolated_keys_.at({tree, std::string(key)}).child_ranges = ranges;
   }
+  Result<void> record_key_conflict(TreeId tree) override {
+    key_conflict_trees_.insert(tree);
+    return {};
+  }
   void enforce_leaf_conflicts() override { options_.is_replayed = false; }
   Result<bool> may_have_written(TreeId tree, std::string_view key) override;
   [[nodiscard]] std::optional<std::size_t> get_write_count() const override {
@@ -119,6 +124,7 @@ class RowTransaction final : public Transaction {
   [[nodiscard]] std::span<KeyRead> get_reads() { return reads_.get_reads_from(0); }
   // Returns whether a kSkipping read has turned out to have missed an earlier commit.
   [[nodiscard]] bool has_stale_search() const { return has_stale_search_; }
+  [[nodiscard]] bool validates_first_statement() const { return validates_first_statement_; }
   // Returns whether it has marked kBarrierTree.
   [[nodiscard]] bool has_barrier() const { return has_barrier_; }
   [[nodiscard]] const RowBuffer& get_writes() const { return writes_; }
@@ -140,6 +146,7 @@ class RowTransaction final : public Transaction {
   void take_snapshot(bool is_strong);
   Result<void> renew_snapshot();
   Result<void> finish_statement();
+  Result<void> set_key_conflict_markers();
 
   [[nodiscard]] bool is_logging();
   [[nodiscard]] bool reads_buffer() const {
@@ -212,6 +219,8 @@ class RowTransaction final : public Transaction {
   bool has_stale_search_ = false;
   absl::btree_map<TreeKey, IsolatedKey> isolated_keys_;
   std::vector<SharedRowLock> shared_locks_;
+  // A rollback keeps these, because the client has seen the conflict.
+  std::set<TreeId> key_conflict_trees_;
 };
 
 }  // namespace quorate

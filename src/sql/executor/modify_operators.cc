@@ -104,8 +104,9 @@ class UpsertOperator final : public Operator {
           TRY(queue_.get_writer().find_conflicting_row(*get_frame().context, *arbiter, row));
       // A deferred change takes the old key away from its row.
       if (!old_row || is_row_changed(get_frame(), table_, old_row->key)) continue;
-      if (!clause_.updated_row) return false;
-      return update_row(*old_row, *clause_.updated_row);
+      if (clause_.updated_row) return update_row(*old_row, *clause_.updated_row);
+      TRY(get_frame().context->transaction->record_key_conflict(arbiter->tree));
+      return false;
     }
     return queue_.write_row(Kind::kInsert, {}, row);
   }

@@ -312,6 +312,7 @@ Result<void> TableWriter::insert_encoded_row(StatementContext& context,
                              : transaction.insert(index.tree, row_key_, row_value_))) {
     return {};
   }
+  TRY(context.transaction->record_key_conflict(index.tree));
   return make_unique_violation(context, *table_, index,
                                TRY(get_encoder(index).describe_key(context, row)));
 }
@@ -326,6 +327,7 @@ Result<void> TableWriter::add_to_index(StatementContext& context, const IndexSch
                             : replace_index_entry(context, *table_, index, {index_key_, *value}))) {
     return {};
   }
+  TRY(context.transaction->record_key_conflict(index.tree));
   return make_unique_violation(context, *table_, index,
                                TRY(get_encoder(index).describe_key(context, row)));
 }

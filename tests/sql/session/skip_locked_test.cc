@@ -506,6 +506,25 @@ TEST_F(SkipLockedTest, InsertedUniqueKeyProtectsALaterSearch) {
   }
 }
 
+TEST_F(SkipLockedTest, ErasedUniqueKeyProtectsALaterSearch) {
+  for (const auto& [rival_sql, expected] :
+       {std::pair("INSERT INTO marks VALUES (1, 2) ON CONFLICT DO NOTHING", "ERROR 40001"),
+        {"INSERT INTO marks VALUES (2, 1) ON CONFLICT DO NOTHING", "ERROR 40001"},
+        {"BEGIN; SAVEPOINT s; INSERT INTO marks VALUES (1, 2)", "ERROR 40001"},
+        {"BEGIN; SAVEPOINT s; INSERT INTO marks VALUES (2, 1)", "ERROR 40001"},
+        {"TABLE marks", "COMMIT"}}) {
+    session_.run_statements(
+        "DROP TABLE IF EXISTS marks; CREATE TABLE marks (id int PRIMARY KEY, code int UNIQUE);"
+        "INSERT INTO marks VALUES (1, 1); DELETE FROM jobs");
+    session_.run_statements(
+        fmt::format("BEGIN ISOLATION LEVEL READ COMMITTED; DELETE FROM marks; {}", kClaimJob));
+    if (peer_.execute_query(rival_sql).back() == "ERROR 23505")
+      peer_.run_statements("ROLLBACK TO s");
+    peer_.run_statements("INSERT INTO jobs VALUES (1); COMMIT");
+    EXPECT_THAT(session_.execute_query("COMMIT"), has_responses(expected)) << rival_sql;
+  }
+}
+
 TEST_F(SkipLockedTest, ProtectedSearchLosesOnlyToARowThatMayMatch) {
   session_.run_statements(
       "CREATE TABLE tasks (depot_id bigint REFERENCES depots, state varchar, is_done bool, payload "

@@ -119,6 +119,9 @@ class BlockingTransaction final : public Transaction {
                         const std::vector<TreeRange>& ranges) override {
     target_.set_child_ranges(tree, key, ranges);
   }
+  Result<void> record_key_conflict(TreeId tree) override {
+    return caller_.run_call([&] { return target_.record_key_conflict(tree); });
+  }
   void enforce_leaf_conflicts() override { target_.enforce_leaf_conflicts(); }
   Result<std::shared_ptr<const RowWatch>> watch_row(TreeId tree, std::string_view key) override {
     return run_operation([&] { return target_.watch_row(tree, key); });
