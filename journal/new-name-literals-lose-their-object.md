@@ -18,7 +18,7 @@ which could not cascade.
 
 All three kinds of array are stored by element, and those in expressions of earlier releases are expanded when they
 are parsed. Types and schemas use the cascade of relations. A `regtype` literal in a view follows a rename. A view
-of an earlier release keeps its old dependencies, and a generated column is still not dropped.
+of an earlier release needed [another fix](new-released-view-keeps-name-array.md), and a generated column is still not dropped.
 
 ## Cost
 

@@ -163,7 +163,8 @@ DEFINITIONS = {
         CREATE TABLE archive.sales AS SELECT 1 AS id, 3 AS amount;
         CREATE TABLE orders AS SELECT 1 AS id, 4 AS weight;
         CREATE VIEW result AS SELECT *, archive.orders.id AS order_id
-            FROM ONLY archive.orders NATURAL JOIN archive.sales NATURAL JOIN orders AS o (id, kg);
+            FROM ONLY archive.orders NATURAL JOIN archive.sales
+            NATURAL JOIN orders /* and children */ * AS o (id, kg);
         ALTER TABLE archive.orders ADD amount int; ALTER TABLE orders ADD amount int""",
     "arrays_of_names": """
         CREATE TYPE stage AS ENUM ('new'); CREATE SCHEMA archive;

@@ -107,6 +107,7 @@ Result<void> drop_columns(CatalogEditor& editor, ObjectId table_id, const EnumSc
 }  // namespace
 
 Result<void> drop_enum(CatalogEditor& editor, const EnumSchema& schema, bool cascades) {
+  TRY(add_missing_dependencies(editor, schema.id));
   TRY(drop_dependent_views(editor, schema.id, "type " + schema.name, cascades));
   for (const TableSchema* old_table : editor.get_catalog().list_objects<TableSchema>()) {
     TRY(drop_columns(editor, old_table->id, schema, cascades));
@@ -164,6 +165,7 @@ Result<void> rename_enum(CatalogEditor& editor, const ast::RenameEnum& statement
   const EnumSchema& old_schema = *TRY(resolve_visible_enum(editor, statement.name));
   EnumSchema schema = old_schema;
   TRY(check_new_type_name(catalog, catalog.get_namespace_of(schema.id), statement.new_name));
+  TRY(add_missing_dependencies(editor, schema.id));
   schema.name = statement.new_name;
   std::vector<TableSchema> changed_tables;
   for (const TableSchema* old_table : catalog.list_objects<TableSchema>()) {

@@ -3,6 +3,7 @@
 #include "sql/ddl/drop.h"
 #include "sql/ddl/enums.h"
 #include "sql/ddl/role_commands.h"
+#include "sql/ddl/views.h"
 
 namespace quorate {
 namespace {
@@ -26,6 +27,7 @@ Result<void> drop_namespace(CatalogEditor& editor, ObjectId id, bool cascades) {
     TRY(drop_enum(editor, *catalog.find_object<EnumSchema>(enum_id), cascades));
   }
   const std::string description = fmt::format("schema {}", catalog.get_namespace_name(id));
+  TRY(add_missing_dependencies(editor, id));
   TRY(drop_dependent_views(editor, id, description, cascades));
   TRY(drop_dependent_expressions(editor, id, description, cascades));
   if (id == kPublicNamespaceId) TRY(editor.set_option({}, kDroppedPublicOptionName, ""));

@@ -46,14 +46,20 @@ TableRemovals find_removals(const Catalog& old_catalog, const TableSchema& old_t
 
 Result<bool> has_replaced_counter(const Catalog& old_catalog, const TableSchema& old_table,
                                   const Catalog& catalog) {
-  const auto* table = catalog.find_object<TableSchema>(old_table.id);
-  if (table == nullptr) return false;
+  const std::optional<Relation> successor =
+      catalog.find_relation(old_catalog.get_namespace_of(old_table.id), old_table.name);
   const auto old_sequences = TRY(list_default_sequences(old_catalog, old_table));
-  const auto sequences = TRY(list_default_sequences(catalog, *table));
-  return std::ranges::any_of(sequences, [&](const SequenceSchema* sequence) {
-    return std::ranges::count(old_sequences, sequence->counter_key, &SequenceSchema::counter_key) ==
-           0;
-  });
+  for (const TableSchema* table :
+       {catalog.find_object<TableSchema>(old_table.id),
+        successor ? get_relation_as<TableSchema>(*successor) : nullptr}) {
+    if (table == nullptr) continue;
+    for (const SequenceSchema* sequence : TRY(list_default_sequences(catalog, *table))) {
+      if (std::ranges::count(old_sequences, sequence->counter_key, &SequenceSchema::counter_key) ==
+          0)
+        return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace quorate

@@ -25,7 +25,8 @@ struct TableRemovals {
 Result<std::vector<const SequenceSchema*>> list_default_sequences(const Catalog& catalog,
                                                                   const TableSchema& table);
 
-// Returns whether a column of old_table now takes its default from a new or restarted sequence.
+// Returns whether a column of old_table, or of the table that has taken its name, now takes its
+// default from a new or restarted sequence.
 Result<bool> has_replaced_counter(const Catalog& old_catalog, const TableSchema& old_table,
                                   const Catalog& catalog);
 

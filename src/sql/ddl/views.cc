@@ -143,6 +143,33 @@ Result<void> check_grouped_dependents(CatalogEditor& editor, ObjectId view_id) {
 
 }  // namespace
 
+Result<std::string> expand_name_arrays(std::string_view sql, BindingTrace trace) {
+  for (auto& [position, literal] : trace.literals) {
+    if (!TRY(expand_name_array(literal))) literal.absolute_text.reset();
+  }
+  return freeze_literals(sql, trace);
+}
+
+Result<void> add_missing_dependencies(CatalogEditor& editor, ObjectId id) {
+  const StoredSqlScope scope(editor.get_context());
+  for (const ViewSchema* old_view : editor.get_catalog().list_objects<ViewSchema>()) {
+    const Result<BindingTrace> trace = trace_query(editor.get_context(), old_view->sql, old_view);
+    TRY(editor.get_transaction().check_for_interrupt());
+    // A view that is already invalid must not prevent the change.
+    if (!trace || std::ranges::count(trace->named_objects, id) == 0) continue;
+    ViewSchema view = *old_view;
+    view.sql = TRY(expand_name_arrays(view.sql, *trace));
+    if (std::ranges::count(view.dependencies, id) == 0) {
+      view.dependencies.push_back(id);
+      view.column_id_limits.push_back(get_column_id_limit(editor.get_catalog(), id));
+    } else if (view.sql == old_view->sql) {
+      continue;
+    }
+    TRY(editor.put_object(std::move(view)));
+  }
+  return {};
+}
+
 Result<void> create_view(CatalogEditor& editor, const ast::CreateView& statement) {
   const ViewSchema limits = TRY(resolve_column_limits(editor.get_catalog(), statement));
   const Plan plan =

@@ -4,12 +4,20 @@
 #include <string>
 #include <vector>
 
+#include "sql/binder/binding_trace.h"
 #include "sql/ddl/catalog_editor.h"
 #include "sql/plan/plan.h"
 
 namespace quorate {
 
 Result<void> create_view(CatalogEditor& editor, const ast::CreateView& statement);
+
+// Applies expand_name_array to the literals of a query, which an earlier release may have stored.
+Result<std::string> expand_name_arrays(std::string_view sql, BindingTrace trace);
+
+// Makes each view that names the type or schema id depend on it. Earlier releases omitted the
+// dependencies of literals.
+Result<void> add_missing_dependencies(CatalogEditor& editor, ObjectId id);
 
 // Returns the columns of a user's table or view, and none for any other relation.
 std::span<const ColumnSchema> get_stored_columns(const Catalog& catalog, ObjectId relation_id);

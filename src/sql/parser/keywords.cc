@@ -142,6 +142,41 @@ std::string replace_column_references(std::string_view statement,
   return result.append(copied_end, statement.end());
 }
 
+std::string simplify_relation_names(std::string_view statement, const std::set<int>& positions) {
+  std::vector<Token> tokens;
+  call_in_background_if(statement.size() > kMaxForegroundTextBytes,
+                        [&] { tokens = scan_tokens(statement); });
+  const auto get_position = [&](std::size_t index) {
+    return static_cast<int>(tokens[index].text.data() - statement.data()) + 1;
+  };
+  std::map<int, std::string> replacements;
+  // An index before the first token has wrapped around.
+  const auto replace_token = [&](std::size_t index, PgQuery__Token kind, std::string_view text) {
+    if (index >= tokens.size() || tokens[index].kind != kind) return false;
+    replacements[get_position(index)] = text;
+    return true;
+  };
+  for (std::size_t index = 0; index < tokens.size(); ++index) {
+    if (!positions.contains(get_position(index))) continue;
+    std::size_t end_index = index + 1;
+    while (end_index < tokens.size() && tokens[end_index].text == ".") {
+      end_index += 2;
+    }
+    replace_token(end_index, PG_QUERY__TOKEN__ASCII_42, "");
+    std::size_t start_index = index;
+    if (replace_token(index - 1, PG_QUERY__TOKEN__ONLY, "")) {
+      start_index -= 1;
+    } else if (index > 0 && tokens[index - 1].text == "(" &&
+               replace_token(index - 2, PG_QUERY__TOKEN__ONLY, "")) {
+      start_index -= 2;
+      replacements[get_position(index - 1)] = "";
+      replace_token(end_index, PG_QUERY__TOKEN__ASCII_41, "");
+    }
+    replace_token(start_index - 1, PG_QUERY__TOKEN__TABLE, "SELECT * FROM");
+  }
+  return replace_column_references(statement, replacements);
+}
+
 std::string cast_calls(std::string_view statement, const std::map<int, std::string>& type_names) {
   std::vector<Token> tokens;
   call_in_background_if(statement.size() > kMaxForegroundTextBytes,

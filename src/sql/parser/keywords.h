@@ -3,6 +3,7 @@
 // Lexical questions about statements that have already been parsed without error.
 
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -42,6 +43,11 @@ struct SplitText {
 // qualifiers, whose position is a key of replacements.
 [[nodiscard]] std::string replace_column_references(std::string_view statement,
                                                     const std::map<int, std::string>& replacements);
+
+// Returns statement without ONLY and `*` at each relation name whose position is in positions, and
+// with SELECT * FROM instead of a TABLE before it.
+[[nodiscard]] std::string simplify_relation_names(std::string_view statement,
+                                                  const std::set<int>& positions);
 
 // Returns whether the last token of expression closes its first parenthesis.
 [[nodiscard]] bool ends_with_first_group(std::string_view expression);

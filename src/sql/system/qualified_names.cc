@@ -1,7 +1,5 @@
 #include "sql/system/qualified_names.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -12,6 +10,7 @@
 #include "sql/binder/view_upgrade.h"
 #include "sql/catalog/object_names.h"
 #include "sql/ddl/stored_expression.h"
+#include "sql/ddl/views.h"
 #include "sql/parser/format.h"
 #include "sql/parser/keywords.h"
 #include "sql/parser/parser.h"
@@ -50,30 +49,10 @@ Result<TracedQuery> trace_view_query(StatementContext& context, std::string_view
   return query;
 }
 
-// Returns the position of keyword if it is the last token before position.
-std::optional<int> find_preceding_keyword(std::string_view sql, int position,
-                                          absl::string_view keyword) {
-  const absl::string_view prefix =
-      absl::StripTrailingAsciiWhitespace(absl::string_view(sql.data(), position - 1));
-  if (!absl::EndsWithIgnoreCase(prefix, keyword)) return std::nullopt;
-  return static_cast<int>(prefix.size() - keyword.size()) + 1;
-}
-
-// Replaces the keyword of each TABLE command, whose wildcard has no position, with SELECT * FROM.
-std::string expand_table_commands(std::string_view sql, const BindingTrace& trace) {
-  std::map<int, std::string> replacements;
-  for (const BindingTrace::RelationName& name : trace.relation_names) {
-    const int start = find_preceding_keyword(sql, name.position, "ONLY").value_or(name.position);
-    if (const std::optional<int> position = find_preceding_keyword(sql, start, "TABLE"))
-      replacements[*position] = "SELECT * FROM";
-  }
-  return replace_column_references(sql, replacements);
-}
-
 // Returns, by position, the replacements that turn each relation which has gained columns since the
 // creation of view into a subquery of its old columns.
 std::map<int, std::string> format_old_relations(const Catalog& catalog, const ViewSchema& view,
-                                                std::string_view sql, const BindingTrace& trace) {
+                                                const BindingTrace& trace) {
   std::map<int, std::string> replacements;
   for (const BindingTrace::RelationName& name : trace.relation_names) {
     const auto dependency = std::ranges::find(view.dependencies, name.id);
@@ -84,8 +63,6 @@ std::map<int, std::string> format_old_relations(const Catalog& catalog, const Vi
         columns, view.column_id_limits[dependency - view.dependencies.begin()], {},
         &ColumnSchema::id);
     if (first_new == columns.end()) continue;
-    if (const std::optional<int> position = find_preceding_keyword(sql, name.position, "ONLY"))
-      replacements[*position] = "";
     replacements[name.position] =
         fmt::format("(SELECT {} FROM {}) {}", format_column_names({columns.begin(), first_new}),
                     format_relation_id(catalog, name.id),
@@ -96,8 +73,7 @@ std::map<int, std::string> format_old_relations(const Catalog& catalog, const Vi
 
 Result<std::string> hide_new_columns(StatementContext& context, const ViewSchema& view,
                                      std::string_view sql, const BindingTrace& trace) {
-  std::map<int, std::string> replacements =
-      format_old_relations(*context.catalog, view, sql, trace);
+  std::map<int, std::string> replacements = format_old_relations(*context.catalog, view, trace);
   // The column of a subquery cannot be qualified by a schema, which these replacements remove.
   const Result<TracedQuery> expanded =
       trace_view_query(context, replace_column_references(sql, trace.column_references), &view);
@@ -172,6 +148,7 @@ Result<std::string> format_visible_expression(const StatementContext& context,
 Result<std::string> format_view_query(StatementContext& context, const ViewSchema& view) {
   const StoredSqlScope scope(context);
   std::string sql = upgrade_view_sql(context, view);
+  sql = TRY(expand_name_arrays(sql, TRY(trace_view_query(context, sql, &view)).trace));
   TracedQuery query = TRY(trace_view_query(context, sql, &view));
   std::map<int, std::string> literals;
   for (const auto& [position, literal] : query.trace.literals) {
@@ -192,7 +169,11 @@ Result<std::string> format_view_query(StatementContext& context, const ViewSchem
     return current && current->trace.used_slots == query.trace.used_slots;
   };
   if (!has_same_meaning(sql)) {
-    sql = expand_table_commands(sql, query.trace);
+    std::set<int> positions;
+    for (const BindingTrace::RelationName& name : query.trace.relation_names) {
+      positions.insert(name.position);
+    }
+    sql = simplify_relation_names(sql, positions);
     query = TRY(trace_view_query(context, sql, &view));
     std::string expanded = replace_column_references(sql, query.trace.column_references);
     sql = has_same_meaning(expanded) ? std::move(expanded)

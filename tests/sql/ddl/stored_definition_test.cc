@@ -1,5 +1,6 @@
 // Checks that definitions keep their meaning across sessions and later schema changes.
 
+#include "tests/sql/ddl/stored_object.h"
 #include "tests/sql/session/session_fixture.h"
 
 namespace quorate {
@@ -15,6 +16,25 @@ TEST_F(StoredDefinitionTest, GeneratedColumnsIgnoreIntervalStyle) {
       "ALTER TABLE trip ADD note text GENERATED ALWAYS AS (length::text) STORED");
   EXPECT_THAT(session_.select_rows("SELECT label, note, length::text FROM trip"),
               has_responses("1 day|1 day|P1D"));
+}
+
+TEST_F(StoredDefinitionTest, ReleasedViewFollowsARenamedType) {
+  session_.run_statements(
+      "CREATE TYPE stage AS ENUM (); CREATE VIEW kinds AS SELECT NULL::regtype[] AS types");
+  ASSERT_TRUE(
+      writer_.create_runner()->run_one_shot({}, [](Transaction& transaction) -> Result<void> {
+        ViewSchema view =
+            std::get<ViewSchema>(*TRY(read_catalog_objects(transaction)).rbegin()->second);
+        view.sql = "SELECT '{stage,int4}'::regtype[] AS types";
+        return store_unchecked_object(transaction, view);
+      }));
+  EXPECT_THAT(
+      session_.select_rows(
+          "SELECT set_config('search_path', '', true), pg_get_viewdef('public.kinds'::regclass)"),
+      testing::ElementsAre(testing::HasSubstr("'public.stage'")));
+  EXPECT_THAT(session_.execute_query("DROP TYPE stage"), has_responses("ERROR 2BP01"));
+  session_.execute_query("ALTER TYPE stage RENAME TO phase");
+  EXPECT_THAT(session_.execute_query("TABLE kinds"), has_responses("{phase,integer}", "SELECT 1"));
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #include "btree/update.h"
 #include "sql/catalog/catalog_store.h"
 #include "sql/catalog/system_trees.h"
+#include "tests/sql/ddl/stored_object.h"
 #include "tests/sql/session/session_fixture.h"
 #include "tests/support/engine/blocking_transaction.h"
 #include "txn/page_transaction.h"
@@ -41,11 +42,7 @@ class TableVerificationTest : public SessionFixture {
 
   void store_definition(const CatalogObject& table) {
     run_transaction([&](Transaction& transaction) -> Result<void> {
-      CatalogHeader header = TRY(read_catalog_header(transaction));
-      ++header.change_count;
-      transaction.mark_schema_change(kCatalogTree);
-      TRY(write_catalog_header(transaction, header));
-      return write_catalog_object(transaction, table_.id, &table);
+      return store_unchecked_object(transaction, table);
     });
   }
 
