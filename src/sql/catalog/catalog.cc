@@ -246,7 +246,11 @@ std::optional<Relation> Catalog::find_relation(std::string_view namespace_name,
                                                std::string_view name,
                                                std::span<const ObjectId> search_path) const {
   SearchPath namespace_ids = list_searched_namespaces(namespace_name, search_path);
-  if (namespace_name.empty()) namespace_ids.insert(namespace_ids.begin(), kSystemNamespaceId);
+  if (namespace_name.empty()) {
+    // In the definitions that earlier releases have stored, pg_cursors names a user's relation.
+    namespace_ids.insert(name == "pg_cursors" ? namespace_ids.end() : namespace_ids.begin(),
+                         kSystemNamespaceId);
+  }
   for (const ObjectId namespace_id : namespace_ids) {
     if (is_system_namespace(namespace_id)) {
       if (const auto* table = system_objects_->find_table(get_namespace_name(namespace_id), name)) {

@@ -208,6 +208,14 @@ TEST_F(ExtendedQueryTest, SeveralStatementsOfAMessageAreABlockForACursor) {
               has_responses("SET", "DECLARE CURSOR"));
 }
 
+TEST_F(ExtendedQueryTest, TableOfAUserHidesPgCursors) {
+  session_.run_statements(
+      "CREATE TABLE public.pg_cursors AS SELECT 'orders' AS name;"
+      "CREATE VIEW feeds AS SELECT name FROM pg_cursors");
+  EXPECT_THAT(session_.select_rows("TABLE feeds"), has_responses("orders"));
+  EXPECT_THAT(session_.select_rows("TABLE pg_catalog.pg_cursors"), has_responses());
+}
+
 TEST_F(ExtendedQueryTest, DiscardAllMustBeAloneInItsTransaction) {
   for (const char* sql : {"SELECT 1; DISCARD ALL", "DISCARD ALL; SELECT 1"}) {
     EXPECT_EQ(session_.execute_query(sql).back(), "ERROR 25001") << sql;
