@@ -41,7 +41,7 @@ void OccurrenceTracker::finish_entries() {
   const bool may_step_back = commit_time - write_time + 2 * kTolerance > kMaxClockSkew.count();
   // As the only occurrence, it would be used without a question, so the commit must precede it.
   const UnixTime choice_time = occurrences_.back().is_skipped ? write_time : previous_complete_time;
-  if (may_step_back && choice_time <= time_ && time_ < commit_time) {
+  if (may_step_back && choice_time < time_ && time_ < commit_time) {
     occurrences_.push_back({.phase = 2 * occurrences_.size(), .last_commit_time = commit_time});
   }
 }
