@@ -35,6 +35,11 @@ class UsedTrees {
       if (!snapshot) snapshot = transaction.copy_snapshot();
       earlier_snapshots_.emplace(read.table_id, snapshot);
     }
+    for (const std::string& counter_key : read_counter_keys_) {
+      if (counter_snapshots_.contains(counter_key)) continue;
+      if (!snapshot) snapshot = transaction.copy_snapshot();
+      counter_snapshots_.emplace(counter_key, snapshot);
+    }
   }
   // Call when READ COMMITTED has moved to catalog, in which tables can have other trees, and
   // names other tables.
@@ -109,6 +114,11 @@ class UsedTrees {
     const auto entry = earlier_snapshots_.find(table_id);
     return entry == earlier_snapshots_.end() ? nullptr : entry->second.get();
   }
+  // Likewise for the first read of a sequence counter.
+  [[nodiscard]] Transaction* find_counter_snapshot(const std::string& counter_key) const {
+    const auto entry = counter_snapshots_.find(counter_key);
+    return entry == counter_snapshots_.end() ? nullptr : entry->second.get();
+  }
   // Returns whether another transaction has rewritten or truncated the table after a read.
   [[nodiscard]] bool was_replaced(ObjectId table_id) const {
     return replaced_table_ids_.contains(table_id);
@@ -126,6 +136,7 @@ class UsedTrees {
     altered_table_ids_.clear();
     replaced_table_ids_.clear();
     earlier_snapshots_.clear();
+    counter_snapshots_.clear();
   }
 
  private:
@@ -150,6 +161,7 @@ class UsedTrees {
   std::set<ObjectId> altered_table_ids_;
   std::set<ObjectId> replaced_table_ids_;
   std::map<ObjectId, std::shared_ptr<Transaction>> earlier_snapshots_;
+  std::map<std::string, std::shared_ptr<Transaction>> counter_snapshots_;
 };
 
 }  // namespace quorate

@@ -102,6 +102,15 @@ class Proposer {
       if ((context_.used_trees.has_read(*old_table) || TRY(has_read_counter(*old_table))) &&
           TRY(has_replaced_counter(old_catalog_, *old_table, *catalog_))) {
         TRY(exclude_concurrent_writes(*old_table));
+        for (const SequenceSchema* sequence :
+             TRY(list_default_sequences(old_catalog_, *old_table))) {
+          Transaction* const snapshot =
+              context_.used_trees.find_counter_snapshot(sequence->counter_key);
+          if (snapshot == nullptr) continue;
+          earlier_reads_.push_back({old_table, snapshot,
+                                    TRY(read_catalog_header(*snapshot)).change_count !=
+                                        old_catalog_.get_change_count()});
+        }
         // An open insert with a generated key does not conflict with the locks.
         transaction_.mark_schema_change(old_table->get_clustered_index().tree);
       }
@@ -111,14 +120,13 @@ class Proposer {
 
   // A lock or a freeze covers only the writes after the last snapshot of the transaction.
   Result<void> check_earlier_reads() {
-    for (const TableSchema* table : tables_read_earlier_) {
+    for (const auto& [table, snapshot, may_be_replaced] : earlier_reads_) {
       const std::unique_ptr<Transaction> newest = TRY(runner_.begin({.is_strong = true}));
-      if (!context_.used_trees.was_replaced(table->id) &&
-          !TRY(has_changed_rows(*context_.used_trees.find_earlier_snapshot(table->id), *newest,
-                                table->get_clustered_index().tree)))
+      if (!may_be_replaced &&
+          !TRY(has_changed_rows(*snapshot, *newest, table->get_clustered_index().tree)))
         continue;
-      for (const TableSchema* other : tables_read_earlier_) {
-        context_.freezes.required_table_ids.insert(other->id);
+      for (const EarlierRead& read : earlier_reads_) {
+        context_.freezes.required_table_ids.insert(read.table->id);
       }
       return make_conflict_error(fmt::format(R"(concurrent update of table "{}")", table->name));
     }
@@ -190,6 +198,13 @@ class Proposer {
   [[nodiscard]] bool has_changed_catalog() const { return catalog_.get() != &old_catalog_; }
 
  private:
+  struct EarlierRead {
+    const TableSchema* table;
+    Transaction* snapshot;
+    // snapshot may lack the clustered tree of table.
+    bool may_be_replaced;
+  };
+
   struct ProposedIndex {
     ProposedIndex(StatementContext& context, const TableSchema& owner, IndexSchema& index)
         : table(owner), schema(index), private_tree(index.tree), build(context) {}
@@ -248,9 +263,11 @@ class Proposer {
     const TreeId tree = old_table.get_clustered_index().tree;
     if (!exclusive_trees_.insert(tree).second) return {};
     if (!TRY(adopt_early_freeze(old_table))) {
-      if (context_.used_trees.find_earlier_snapshot(old_table.id) != nullptr &&
-          has_changed_catalog())
-        tables_read_earlier_.push_back(&old_table);
+      Transaction* const snapshot = context_.used_trees.find_earlier_snapshot(old_table.id);
+      if (snapshot != nullptr && has_changed_catalog()) {
+        earlier_reads_.push_back(
+            {&old_table, snapshot, context_.used_trees.was_replaced(old_table.id)});
+      }
       const double leaf_count =
           locked_leaf_count_ + TRY(transaction_.estimate_leaf_count(tree, {}));
       if (leaf_count <= static_cast<double>(context_.max_locked_leaf_count) ||
@@ -393,7 +410,7 @@ class Proposer {
   std::map<ObjectId, TableSchema> committed_tables_;
   std::vector<TreeId> dropped_trees_;
   std::map<ObjectId, const TableSchema*> frozen_tables_;
-  std::vector<const TableSchema*> tables_read_earlier_;
+  std::vector<EarlierRead> earlier_reads_;
   // The proposals of a TableFreezer on which the transaction relies.
   std::set<std::string> early_freeze_ids_;
   // The clustered trees of the locked and the frozen tables.

@@ -367,5 +367,20 @@ TEST_P(TableExclusionTest, SerializableScanOfARolledBackConstraintIsValidated) {
   }
 }
 
+TEST_P(TableExclusionTest, ReadCommittedRestartLosesOnlyToAChangeAfterItsRead) {
+  session_.run_statements("CREATE TABLE scans (id serial)");
+  for (const auto& [change, response] :
+       {std::pair("INSERT INTO scans DEFAULT VALUES", "ERROR 40001"),
+        {"INSERT INTO depot VALUES (2)", "COMMIT"},
+        {"TRUNCATE scans; INSERT INTO scans DEFAULT VALUES", "ERROR 40001"}}) {
+    migrator_->run_statements(
+        "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT last_value FROM scans_id_seq");
+    run_write(change);
+    EXPECT_EQ(migrator_->execute_query("ALTER SEQUENCE scans_id_seq RESTART 9; COMMIT").back(),
+              response)
+        << change;
+  }
+}
+
 }  // namespace
 }  // namespace quorate
