@@ -88,6 +88,7 @@ Result<void> RowTransaction::begin_statement(StatementKind kind) {
   }
   follows_lock_ |= kind == StatementKind::kAdvisoryLock ||
                    (options_.is_read_committed && pages_->has_locked_rows());
+  follows_write_ = has_tried_to_write_;
   has_tried_to_write_ |= kind != StatementKind::kRead;
   return pages_->begin_statement(kind);
 }
@@ -95,7 +96,7 @@ Result<void> RowTransaction::begin_statement(StatementKind kind) {
 // The commit compares the new snapshot with the newest pages. The same checks between the old and
 // the new snapshot complete that comparison (W11).
 Result<bool> RowTransaction::advance_snapshot(bool may_move) {
-  if (!follows_lock_) return true;
+  if (!follows_lock_) return !follows_write_;
   if (!may_move || !can_advance_snapshot()) return false;
   const MonitorScope lock = services_.writer.acquire_lock();
   TRY(confirm_reads(0));
@@ -120,7 +121,7 @@ Result<bool> RowTransaction::advance_snapshot(bool may_move) {
   has_advanced_snapshot_ = true;
   last_confirmation_time_ = pages_->get_start_time();
   follows_lock_ = false;
-  return !is_later_search(ReadMode::kSkipping);
+  return !follows_write_;
 }
 
 std::unique_ptr<Transaction> RowTransaction::copy_snapshot() {

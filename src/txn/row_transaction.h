@@ -215,6 +215,8 @@ class RowTransaction final : public Transaction {
   SyncPointRef statement_point_;
   MonotonicTime last_confirmation_time_;
   bool has_tried_to_write_ = false;
+  // That was so before the current statement.
+  bool follows_write_ = false;
   bool is_stale_ = false;
   bool has_stale_search_ = false;
   absl::btree_map<TreeKey, IsolatedKey> isolated_keys_;

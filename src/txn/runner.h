@@ -74,6 +74,10 @@ class Runner final : public TransactionRunner {
     bool follows_cascade = false;
     // An interactive transaction has failed, and this is probably its retry.
     bool is_retry = false;
+    // If a retry loses after postpone_turn, its snapshot may be unable to move. The next keeps its
+    // turn.
+    bool has_postponed_turn = false;
+    bool may_postpone_turn = true;
     // Losses on pages for which it had not queued.
     std::uint32_t loss_count = 0;
     // The pages for which it queues, and those of them that it does not write.

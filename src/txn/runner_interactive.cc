@@ -92,11 +92,12 @@ bool Runner::postpone_turn(Transaction& transaction) {
     return !read.is_key_check() && std::ranges::find_first_of(read.leaves, last_lost_pages_, {},
                                                               &PageRead::page) != read.leaves.end();
   };
-  if (!retry_state_.ticket || rows == nullptr || !rows->can_advance_snapshot() ||
-      std::ranges::any_of(rows->get_reads(), uses_lost_page)) {
+  if (!retry_state_.ticket || !retry_state_.may_postpone_turn || rows == nullptr ||
+      !rows->can_advance_snapshot() || std::ranges::any_of(rows->get_reads(), uses_lost_page)) {
     return false;
   }
   release_turn();
+  retry_state_.has_postponed_turn = true;
   return true;
 }
 
@@ -164,6 +165,7 @@ void Runner::record_interactive_loss(RowTransaction& rows, RetryState retry_stat
     add_lost_pages(retry_state, outcome);
   }
   last_lost_pages_ = std::move(lost_pages);
+  retry_state.may_postpone_turn = !std::exchange(retry_state.has_postponed_turn, false);
   retry_state.matcher.start_retry();
   retry_state_ = std::move(retry_state);
   retry_state_.retry_deadline = writer_.get_context().get_time() + kRetryWindow;

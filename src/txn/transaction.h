@@ -87,7 +87,8 @@ class Transaction {
   // Call after begin_statement for a statement with kSkipping reads. may_move says that no earlier
   // one will read again. If those reads must not miss later commits, moves to a current snapshot,
   // unless the schema or something that the transaction depends on differs there. Returns false if
-  // a row that the search misses may still fail the commit.
+  // a row that the search misses may still fail the commit, or come from a rival of an earlier
+  // write.
   virtual Result<bool> advance_snapshot(bool /*may_move*/) { return true; }
 
   // Returns a read-only transaction at the start of the current snapshot, which outlasts a move to

@@ -389,7 +389,7 @@ TEST_F(SkipLockedTest, ReplayFindsANewRowThatFailedTheCommit) {
       "SET quorate.on_conflict = replay; ALTER TABLE depots ADD total int DEFAULT 0");
   for (const auto& [level, expected] : {std::pair("SERIALIZABLE", "ERROR 40001"),
                                         {"READ COMMITTED", "ERROR 40001"},
-                                        {"REPEATABLE READ", "COMMIT"}}) {
+                                        {"REPEATABLE READ", "ERROR 40001"}}) {
     session_.run_statements(
         fmt::format("BEGIN ISOLATION LEVEL {}; UPDATE depots SET total = total + 1", level));
     peer_.run_statements("UPDATE depots SET total = total + 1; INSERT INTO jobs VALUES (0)");
@@ -397,6 +397,14 @@ TEST_F(SkipLockedTest, ReplayFindsANewRowThatFailedTheCommit) {
     EXPECT_THAT(session_.execute_query("COMMIT"), has_responses(expected)) << level;
     peer_.run_statements("DELETE FROM jobs WHERE id = 0");
   }
+}
+
+TEST_F(SkipLockedTest, ReplayPassesOverANewRowIfTheSearchPrecedesAllWrites) {
+  session_.run_statements(
+      "SET quorate.on_conflict = replay; ALTER TABLE depots ADD total int DEFAULT 0");
+  session_.run_statements(fmt::format("BEGIN; {}; UPDATE depots SET total = total + 1", kClaimJob));
+  peer_.run_statements("UPDATE depots SET total = total + 1; INSERT INTO jobs VALUES (0)");
+  EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("COMMIT"));
 }
 
 TEST_F(SkipLockedTest, RepeatableReadKeepsTheSnapshotOfAnOutdatedSearch) {
