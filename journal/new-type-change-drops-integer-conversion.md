@@ -18,6 +18,7 @@ and `ARRAY`.
 ## Fix
 
 The conversion of such an operand is made explicit if it reads the column.
+The first version omitted shifts, subscripts and operators such as `date + integer` (report `migration-fixes`).
 
 ## Cost
 

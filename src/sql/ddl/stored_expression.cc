@@ -149,16 +149,29 @@ std::map<int, TypeId> list_conversions(const BindingTrace& trace) {
   return types;
 }
 
+// Returns whether the operands of call are used in types of several categories, as in date + int.
+bool mixes_categories(const ast::Expression& call, const BindingTrace& trace) {
+  std::set<TypeCategory> categories;
+  for (const ast::Expression& operand : call.operands) {
+    const auto casts = trace.implicit_casts.find(operand.position);
+    if (casts != trace.implicit_casts.end())
+      categories.insert(get_type_info(casts->second.begin()->second).category);
+  }
+  return categories.size() > 1;
+}
+
 // Returns whether PostgreSQL converts operand operand_index of expression to the type in which it
 // is used, even if the two types have common operators.
-bool converts_operand(const ast::Expression& expression, std::size_t operand_index) {
+bool converts_operand(const ast::Expression& expression, std::size_t operand_index,
+                      const BindingTrace& trace) {
   using enum ast::Construct;
   if (const auto* call = std::get_if<ast::OperatorCall>(&expression.node)) {
-    return call->name == "%" || call->name == "&" || call->name == "|" || call->name == "#";
+    return call->name == "%" || call->name == "&" || call->name == "|" || call->name == "#" ||
+           call->name == "<<" || call->name == ">>" || mixes_categories(expression, trace);
   }
   if (const auto* construct = std::get_if<ast::Construct>(&expression.node)) {
     return *construct == kCoalesce || *construct == kGreatest || *construct == kLeast ||
-           *construct == kArray;
+           *construct == kArray || *construct == kSubscript || *construct == kSlice;
   }
   if (const auto* choice = std::get_if<ast::Case>(&expression.node)) {
     const bool is_then_value = operand_index > 0 && (operand_index % 2 == 0) == choice->has_subject;
@@ -178,7 +191,8 @@ bool collect_operand_conversions(const ast::Expression& expression, std::string_
     if (!collect_operand_conversions(operand, column_name, trace, types)) continue;
     reads_column = true;
     const auto casts = trace.implicit_casts.find(operand.position);
-    if (casts == trace.implicit_casts.end() || !converts_operand(expression, index)) continue;
+    if (casts == trace.implicit_casts.end() || !converts_operand(expression, index, trace))
+      continue;
     for (const auto& [source, target] : casts->second) {
       if (source != target && have_common_operators(source, target))
         types[operand.position] = target;

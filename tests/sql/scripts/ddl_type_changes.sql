@@ -61,3 +61,7 @@ INSERT INTO halved VALUES (3, 2), (2.2, 2);
 -- errors
 INSERT INTO widened VALUES (4, 2);
 INSERT INTO halved VALUES (3.6, 2);
+
+CREATE TABLE shifted (n smallint, b int, d date, j jsonb, a int[], CHECK (b << n = 2), CHECK (d + n > d), CHECK (j -> n = '2'), CHECK (a[n] = 1), CHECK (n + b > 0));
+ALTER TABLE shifted ALTER n TYPE bigint;
+INSERT INTO shifted VALUES (1, 1, '2020-01-01', '[1, 2]', '{1}');
