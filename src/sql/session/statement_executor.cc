@@ -176,6 +176,8 @@ Result<void> StatementExecutor::start_portal(Portal& portal, bool is_standalone)
       Overloaded{
           [&](const ast::CopyStatement& copy) { return execute_copy(copy, portal); },
           [&](const ast::UtilityStatement& utility) {
+            // The statement of a cursor is its DECLARE.
+            if (portal.snapshot) return start_deferred_query(portal);
             portal.columns = describe_result(*portal.statement);
             return std::visit([&](const auto& body) { return this->execute_utility(body, portal); },
                               utility.body);

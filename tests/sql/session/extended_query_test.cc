@@ -155,6 +155,11 @@ TEST_P(UnfetchedPortalTest, SuspendedPortalLocksOnlyTheFetchedRows) {
   EXPECT_THAT(session_.select_rows("FETCH ALL p"), has_responses("3"));
 }
 
+TEST_P(UnfetchedPortalTest, ExecuteStartsADeclaredCursor) {
+  session_.run_statements("DECLARE c CURSOR FOR SELECT nextval('numbers') FROM parcels");
+  EXPECT_THAT(session_.execute_batch({ExecuteRequest{"c"}}), has_responses("1", "SELECT 1"));
+}
+
 TEST_P(UnfetchedPortalTest, CannotContinueAfterAFailedFetch) {
   session_.run_statements(
       "DECLARE c CURSOR FOR SELECT nextval('numbers') / (id - 1) FROM parcels; SAVEPOINT first");
