@@ -20,6 +20,9 @@ If any session has a named lock on the row, the commit of a shared lock names th
 (`txn/shared_row_locks.h`). A placement passes over such versions of a leaf, unless it writes or exclusively
 locks that row.
 
+`FOR KEY SHARE` writes no such redo, like a foreign key check. At first it did, and an independent model tester
+showed that it then failed a holder of `FOR NO KEY UPDATE` (`SkipLockedTest.KeyShareDoesNotFailAnUpdatingHolder`).
+
 | Rejected | Why |
 |---|---|
 | That redo for every `FOR SHARE` | The readers of a hot row would contend like its writers |

@@ -229,13 +229,13 @@ Result<void> PageTransaction::write_derived(TreeId tree, std::string_view key,
 }
 
 Result<void> PageTransaction::record_shared_lock(TreeId tree, std::uint32_t relation_id,
-                                                 std::string_view key) {
+                                                 std::optional<std::string_view> key) {
   // A validation of these leaves would lose to the requests for all other names.
   const auto confirm_leaf = [&](TreeId lock_tree, const PageHandle& leaf) {
     freshness_.record_read({lock_tree, leaf.id, leaf.version, leaf.image->get_right_sibling()});
   };
-  if (TRY(has_lock_request(view_, make_row_lock_name(relation_id, key), confirm_leaf))) {
-    TRY(log_shared_lock(tree, key));
+  if (key && TRY(has_lock_request(view_, make_row_lock_name(relation_id, *key), confirm_leaf))) {
+    TRY(log_shared_lock(tree, *key));
   }
   return set_shared_lock_marker(*this, view_, locate_shared_lock_marker(tree));
 }

@@ -84,7 +84,7 @@ class PageTransaction final : public Transaction, private PageSource {
                              std::optional<std::string_view> value) override;
   Result<std::shared_ptr<const RowWatch>> watch_row(TreeId tree, std::string_view key) override;
   Result<void> record_shared_lock(TreeId tree, std::uint32_t relation_id,
-                                  std::string_view key) override;
+                                  std::optional<std::string_view> key) override;
   Result<void> record_key_conflict(TreeId tree) override;
   void enforce_leaf_conflicts() override { rebaser_.reset(); }
   Result<TreeId> create_tree() override;

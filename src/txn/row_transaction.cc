@@ -423,14 +423,14 @@ Result<void> RowTransaction::write_derived(TreeId tree, std::string_view key,
 }
 
 Result<void> RowTransaction::record_shared_lock(TreeId tree, std::uint32_t relation_id,
-                                                std::string_view key) {
+                                                std::optional<std::string_view> key) {
   // Further rows are looked up in the lock table of the snapshot, which needs no memory.
   if (!is_buffering_ && shared_locks_.size() >= services_.limits.max_logged_read_count) {
     reads_.end_read();
     return pages_->record_shared_lock(tree, relation_id, key);
   }
-  if (!is_buffering_ || writes_.find_write(tree, key) == nullptr) {
-    shared_locks_.push_back({tree, relation_id, std::string(key)});
+  if (key && (!is_buffering_ || writes_.find_write(tree, *key) == nullptr)) {
+    shared_locks_.push_back({tree, relation_id, std::string(*key)});
   }
   const TreeKey marker = locate_shared_lock_marker(tree);
   if (is_buffering_ && writes_.find_write(marker.tree, marker.key) != nullptr) return {};

@@ -71,7 +71,7 @@ class RowTransaction final : public Transaction {
   Result<bool> isolate_key(TreeId tree, std::string_view key,
                            const std::shared_ptr<const RowWatch>& watch) override;
   Result<void> record_shared_lock(TreeId tree, std::uint32_t relation_id,
-                                  std::string_view key) override;
+                                  std::optional<std::string_view> key) override;
   void set_child_ranges(TreeId tree, std::string_view key,
                         const std::vector<TreeRange>& ranges) override {
     isolated_keys_.at({tree, std::string(key)}).child_ranges = ranges;

@@ -147,9 +147,9 @@ class Transaction {
                                      std::optional<std::string_view> value) = 0;
 
   // Call for FOR SHARE, after a kValidated read of the row. See shared_row_locks.h and
-  // locate_shared_lock_marker.
+  // locate_shared_lock_marker. key is absent for FOR KEY SHARE, which must fail no update.
   virtual Result<void> record_shared_lock(TreeId tree, std::uint32_t relation_id,
-                                          std::string_view key) = 0;
+                                          std::optional<std::string_view> key) = 0;
   // Call if an insertion has found its key in the unique index tree. See
   // locate_key_conflict_marker.
   virtual Result<void> record_key_conflict(TreeId tree) = 0;

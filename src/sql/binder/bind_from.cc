@@ -23,7 +23,8 @@ std::optional<RowLock> find_row_lock(const LockRequest& request, std::string_vie
         std::ranges::count(clause.tables, table_name, &ast::QualifiedName::name) != 0) {
       const RowLock other = lock.value_or(clause.lock);
       lock = {std::max(other.mode, clause.lock.mode), std::max(other.policy, clause.lock.policy),
-              other.locks_keys || clause.lock.locks_keys};
+              other.locks_keys || clause.lock.locks_keys,
+              other.is_key_share && clause.lock.is_key_share};
     }
   }
   return lock;

@@ -20,6 +20,7 @@ struct RowLock {
   RowLockPolicy policy = RowLockPolicy::kOptimistic;
   // Set for FOR UPDATE, which also conflicts with the foreign key checks that find the row.
   bool locks_keys = false;
+  bool is_key_share = false;
 };
 
 enum class RowLockOutcome : std::uint8_t {

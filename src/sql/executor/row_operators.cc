@@ -153,7 +153,8 @@ class LockOperator final : public Operator {
                                                 key.get_string(), locked.lock.mode));
       if (locked.lock.mode == ReadMode::kValidated) {
         TRY(get_frame().context->transaction->record_shared_lock(
-            locked.table->get_clustered_index().tree, locked.table->id, key.get_string()));
+            locked.table->get_clustered_index().tree, locked.table->id,
+            locked.lock.is_key_share ? std::nullopt : std::optional(key.get_string())));
       }
       if (locked.lock.locks_keys)
         TRY(lock_referenced_keys(*get_frame().context, *locked.table, key.get_string()));

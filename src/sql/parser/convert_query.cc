@@ -111,6 +111,7 @@ Result<ast::LockingClause> convert_locking_clause(const LockingClause& clause) {
   ast::LockingClause result;
   if (clause.strength < LCS_FORNOKEYUPDATE) result.lock.mode = ReadMode::kValidated;
   result.lock.locks_keys = clause.strength == LCS_FORUPDATE;
+  result.lock.is_key_share = clause.strength == LCS_FORKEYSHARE;
   if (clause.waitPolicy == LockWaitSkip) result.lock.policy = RowLockPolicy::kSkipLocked;
   if (clause.waitPolicy == LockWaitError) result.lock.policy = RowLockPolicy::kNoWait;
   for (const RangeVar* relation : get_elements<RangeVar>(clause.lockedRels)) {

@@ -215,6 +215,15 @@ TEST_F(SkipLockedTest, SharedHolderThatCommitsFirstFailsOnlyTheExclusiveLockersO
   }
 }
 
+TEST_F(SkipLockedTest, KeyShareDoesNotFailAnUpdatingHolder) {
+  session_.run_statements("BEGIN; TABLE jobs FOR NO KEY UPDATE NOWAIT");
+  for (const std::string_view sql :
+       {"TABLE jobs FOR KEY SHARE", "BEGIN; TABLE jobs FOR KEY SHARE", "COMMIT"}) {
+    peer_.run_statements(sql);
+  }
+  EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("COMMIT"));
+}
+
 TEST_F(SkipLockedTest, RolledBackSharedLockDoesNotFailTheHolder) {
   session_.run_statements("BEGIN; " + delete_job_);
   peer_.run_statements("BEGIN; SAVEPOINT s; TABLE jobs FOR SHARE; ROLLBACK TO s; COMMIT");

@@ -109,7 +109,7 @@ class BlockingTransaction final : public Transaction {
   }
 
   Result<void> record_shared_lock(TreeId tree, std::uint32_t relation_id,
-                                  std::string_view key) override {
+                                  std::optional<std::string_view> key) override {
     return caller_.run_call([&] { return target_.record_shared_lock(tree, relation_id, key); });
   }
   void set_search_filter(const std::shared_ptr<const SearchFilter>& filter) override {
