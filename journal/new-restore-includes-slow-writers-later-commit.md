@@ -29,6 +29,9 @@ Samples of the other log files find an occurrence that is far away, or before th
 A writer that was an hour behind for 2 s leaves the same log files as one that stayed behind and was idle for
 an hour, so the first symptom is reported as ambiguous too.
 
+The first version missed a step back between two commits that both precede the restore time (report
+`restore-fixes`). That now counts as an occurrence too.
+
 ## Cost
 
 A restore by time reads up to about 700 more log files in a repository of two weeks. Some restores near a

@@ -9,6 +9,11 @@ namespace {
 // Allows for the latency of a commit, and of the archiver's reading of the writers' time.
 constexpr UnixTime kTolerance = Duration(std::chrono::seconds(1)).count();
 
+// Returns whether the archiver's or the writers' clocks were behind the archive's complete time.
+bool is_write_time_behind(const EntryTimes& times) {
+  return times.write_time + kTolerance < times.previous_complete_time;
+}
+
 }  // namespace
 
 OccurrenceTracker::OccurrenceTracker(const ArchiveState& start, UnixTime time)
@@ -39,9 +44,10 @@ void OccurrenceTracker::finish_entries() {
   const auto [commit_time, previous_complete_time, write_time] = last_commit_;
   // A lead of up to kMaxClockSkew ends without a step (B8).
   const bool may_step_back = commit_time - write_time + 2 * kTolerance > kMaxClockSkew.count();
-  // As the only occurrence, it would be used without a question, so the commit must precede it.
-  const UnixTime choice_time = occurrences_.back().is_skipped ? write_time : previous_complete_time;
-  if (may_step_back && choice_time < time_ && time_ < commit_time) {
+  if (may_step_back && !is_write_time_behind(last_commit_) && previous_complete_time < time_ &&
+      time_ < commit_time) {
+    // It may be the archiver's clock that has stepped.
+    occurrences_.back().is_skipped = false;
     occurrences_.push_back({.phase = 2 * occurrences_.size(), .last_commit_time = commit_time});
   }
 }
@@ -94,6 +100,18 @@ bool OccurrenceTracker::may_time_repeat_before(const ArchivedEntry& commit) cons
   return commit.times.commit_time - max_elapsed <= time_;
 }
 
+// Returns whether time_ may have occurred between two commits with earlier times.
+bool OccurrenceTracker::may_time_occur_before(const ArchivedEntry& commit) const {
+  if (last_commit_.commit_time > time_ || !has_time_stepped_back(commit)) return false;
+  const UnixTime archive_time =
+      std::max(commit.times.write_time, commit.times.previous_complete_time);
+  const UnixTime max_elapsed =
+      archive_time + kTolerance < last_commit_.write_time
+          ? kMaxIdleDuration.count()
+          : archive_time + kTolerance - last_commit_.previous_complete_time;
+  return last_commit_.commit_time + max_elapsed >= time_;
+}
+
 // The clock of the previous commit had not reached time_, and the clock of this one was beyond it
 // ever since the previous commit of its log.
 bool OccurrenceTracker::is_time_skipped_before(const ArchivedEntry& commit) const {
@@ -103,7 +121,8 @@ bool OccurrenceTracker::is_time_skipped_before(const ArchivedEntry& commit) cons
   const UnixTime min_time_after =
       commit.times.commit_time -
       (write_time - logs_.at(commit.slot).last_commit.previous_complete_time);
-  return last_commit_.write_time <= write_time && write_time <= time_ &&
+  return !is_write_time_behind(last_commit_) && !is_write_time_behind(commit.times) &&
+         last_commit_.write_time <= write_time && write_time <= time_ &&
          max_time_before + kTolerance < time_ && time_ < min_time_after - kTolerance;
 }
 
@@ -111,7 +130,13 @@ Phase OccurrenceTracker::add_commit(const ArchivedEntry& commit, Phase min_phase
   const EntryTimes& times = commit.times;
   const bool is_later = times.commit_time > time_;
   Phase phase = is_later == (min_phase % 2 == 1) ? min_phase : min_phase + 1;
-  if (is_later && may_time_repeat_before(commit)) phase = occurrences_.back().phase + 3;
+  if (is_later && may_time_repeat_before(commit)) {
+    phase = occurrences_.back().phase + 3;
+    // Without that sign, it may be the archiver's clock that has stepped twice.
+    occurrences_.back().is_skipped &= has_log_time_decreased(commit);
+  } else if (phase == occurrences_.back().phase && may_time_occur_before(commit)) {
+    phase += 2;
+  }
   if (phase / 2 == occurrences_.size()) {
     occurrences_.push_back({.phase = 2 * occurrences_.size(),
                             .last_commit_time = is_later ? last_commit_.commit_time : 0});

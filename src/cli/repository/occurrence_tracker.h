@@ -57,6 +57,7 @@ class OccurrenceTracker {
   [[nodiscard]] bool has_log_time_decreased(const ArchivedEntry& commit) const;
   [[nodiscard]] bool has_time_stepped_back(const ArchivedEntry& commit) const;
   [[nodiscard]] bool may_time_repeat_before(const ArchivedEntry& commit) const;
+  [[nodiscard]] bool may_time_occur_before(const ArchivedEntry& commit) const;
   [[nodiscard]] bool is_time_skipped_before(const ArchivedEntry& commit) const;
   // Returns the phase of commit, which is at least min_phase.
   Phase add_commit(const ArchivedEntry& commit, Phase min_phase);

@@ -63,7 +63,7 @@ TEST_F(ClockStepTest, StepOverATimeIsNoOccurrence) {
   archive_commits(101, 110);
   archive_commits(111, 115, 3600);
   write_log_file(130 * kSecond);
-  EXPECT_EQ(describe_restore(125 * kSecond), "backups 1-1, entries 15 0 0");
+  EXPECT_THAT(get_restore_error(125 * kSecond), HasSubstr("is ambiguous"));
   archive_commits(131, 150);
   for (const UnixTime second : {110, 125, 140}) {
     EXPECT_EQ(get_restore_error(second * kSecond), "") << second;
@@ -83,6 +83,24 @@ TEST_F(ClockStepTest, TimeMayRepeatAfterTheLastCommitOfAClockThatWasAhead) {
   write_log_file(180 * kSecond);
   EXPECT_THAT(get_restore_error(170 * kSecond), HasSubstr("is ambiguous"));
   EXPECT_EQ(describe_restore(170 * kSecond, 2), "backups 1-1, entries 60 0 0");
+}
+
+TEST_F(ClockStepTest, StepOfTheArchiversClockAddsNoLaterCommit) {
+  archive_commits(101, 110);
+  archive_commits(115, 115, 20);
+  write_log_file(140 * kSecond);
+  EXPECT_EQ(describe_restore(125 * kSecond), "backups 1-1, entries 10 0 0");
+  archive_commits(141, 160);
+  EXPECT_EQ(describe_restore(125 * kSecond), "backups 1-1, entries 10 0 0");
+}
+
+TEST_F(ClockStepTest, TimeOccursBetweenTwoEarlierCommits) {
+  archive_commits(101, 147);
+  write_log_file(133 * kSecond);
+  archive_commits(134, 170);
+  EXPECT_THAT(get_restore_error(150 * kSecond), HasSubstr("is ambiguous"));
+  EXPECT_EQ(describe_restore(150 * kSecond, 1), "backups 1-1, entries 47 0 0");
+  EXPECT_EQ(describe_restore(150 * kSecond, 2), "backups 1-1, entries 64 0 0");
 }
 
 TEST_F(ClockStepTest, CommitThatFollowsALaterEntryIsOmittedDespiteItsTime) {
