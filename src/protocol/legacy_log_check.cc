@@ -10,7 +10,20 @@ LogIndex get_last_index(const LogHistory& log) {
   return log.epochs.empty() ? 0 : log.epochs.back().last_index;
 }
 
+Epoch get_last_epoch(const LogHistory& log) {
+  return log.epochs.empty() ? 0 : log.epochs.back().epoch;
+}
+
 }  // namespace
+
+bool LegacyLogCheck::would_replace_chosen_entry(Slot slot, const LogHistory& log,
+                                                const LogHistory& other) const {
+  const Epoch epoch = get_last_epoch(log);
+  return epoch > get_last_epoch(other) && log.epochs.back().first_index <= other.chosen_index &&
+         std::ranges::none_of(histories_, [&](const auto& entry) {
+           return get_last_epoch(entry.second.at(slot)) > epoch;
+         });
+}
 
 std::size_t LegacyLogCheck::count_possible_holders(Slot slot, LogIndex index,
                                                    const Placement& placement) const {
@@ -40,10 +53,16 @@ bool LegacyLogCheck::has_unconfirmed_entry(NodeId left, NodeId right,
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     const LogHistory& left_log = histories_.at(left).at(slot);
     const LogHistory& right_log = histories_.at(right).at(slot);
+    if ((!left_log.lacks_epoch_id() && !right_log.lacks_epoch_id()) ||
+        !placement.find_log_replica(slot, left) || !placement.find_log_replica(slot, right)) {
+      continue;
+    }
+    if (would_replace_chosen_entry(slot, left_log, right_log) ||
+        would_replace_chosen_entry(slot, right_log, left_log)) {
+      return true;
+    }
     const LogIndex chosen_index = std::max(left_log.chosen_index, right_log.chosen_index);
-    if ((left_log.lacks_epoch_id() || right_log.lacks_epoch_id()) &&
-        std::min(get_last_index(left_log), get_last_index(right_log)) < chosen_index &&
-        placement.find_log_replica(slot, left) && placement.find_log_replica(slot, right) &&
+    if (std::min(get_last_index(left_log), get_last_index(right_log)) < chosen_index &&
         count_possible_holders(slot, chosen_index, placement) < kQuorum - 1) {
       return true;
     }

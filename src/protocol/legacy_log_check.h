@@ -17,11 +17,15 @@ class LegacyLogCheck {
   }
 
   // Returns whether one of the two nodes lacks a chosen entry of the other that has fewer than
-  // three possible holders, in a log that either ends without an epoch id.
+  // three possible holders or that it would replace, in a log that either ends without an epoch id.
   [[nodiscard]] bool has_unconfirmed_entry(NodeId left, NodeId right,
                                            const Placement& placement) const;
 
  private:
+  // Returns whether log has the highest epoch of all nodes, and starts it at or before a chosen
+  // entry of other. In one history, a still higher epoch must have chosen that entry (L4).
+  [[nodiscard]] bool would_replace_chosen_entry(Slot slot, const LogHistory& log,
+                                                const LogHistory& other) const;
   // Counts the nodes that have the entry at index, have lost that log, or have a shorter WAL of a
   // holder's cluster, which may have been truncated.
   [[nodiscard]] std::size_t count_possible_holders(Slot slot, LogIndex index,

@@ -12,13 +12,37 @@ LogHistories make_histories(LogIndex last_index, bool is_lost) {
   return histories;
 }
 
-TEST(LegacyLogCheckTest, DamagedLogCountsAsAPossibleHolder) {
+Placement make_placement() {
   Topology topology{.segment_count = 1};
   for (std::size_t index = 0; index < kReplicaCount; ++index) {
     topology.nodes.push_back({.id = static_cast<NodeId>(kSlotCount + index),
                               .zone = static_cast<std::uint8_t>(index % kZoneCount)});
   }
-  const Placement placement(create_initial_membership(topology));
+  return Placement(create_initial_membership(topology));
+}
+
+TEST(LegacyLogCheckTest, HighestEpochMustFollowEveryChosenEntry) {
+  const Placement placement = make_placement();
+  const ReplicaSet& nodes = placement.get_log_replicas(0);
+  LegacyLogCheck check;
+  for (const NodeId node : nodes) {
+    check.record_histories(node, make_histories(200, /*is_lost=*/false));
+  }
+  const auto record_marker = [&](NodeId node, LogPosition marker) {
+    LogHistories histories = make_histories(marker.index - 1, /*is_lost=*/false);
+    histories.front().append_entry({.position = marker});
+    check.record_histories(node, histories);
+  };
+  record_marker(nodes[0], {.epoch = 2, .index = 10});
+  EXPECT_TRUE(check.has_unconfirmed_entry(nodes[0], nodes[1], placement));
+  EXPECT_TRUE(check.has_unconfirmed_entry(nodes[1], nodes[0], placement));
+  record_marker(nodes[2], {.epoch = 3, .index = 201});
+  EXPECT_FALSE(check.has_unconfirmed_entry(nodes[0], nodes[1], placement));
+  EXPECT_FALSE(check.has_unconfirmed_entry(nodes[2], nodes[1], placement));
+}
+
+TEST(LegacyLogCheckTest, DamagedLogCountsAsAPossibleHolder) {
+  const Placement placement = make_placement();
   const ReplicaSet& nodes = placement.get_log_replicas(0);
   LegacyLogCheck check;
   for (std::size_t index = 0; index < kReplicaCount; ++index) {
