@@ -79,9 +79,27 @@ LogHistories HistoryGuard::get_received_histories() const {
   return histories;
 }
 
-LogHistories HistoryGuard::get_unconfirmed_histories() const {
-  if (storage_ == nullptr || storage_->has_active_log()) return {};
-  return storage_->get_log_histories(kUnconfirmedEpochCount);
+void HistoryGuard::record_membership_source(NodeId sender, MembershipNotice notice) {
+  if (notice.membership.version <= context_.get_placement().get_version()) return;
+  notice.source = notice.source.value_or(sender);
+  adopted_notice_ = std::move(notice);
+}
+
+std::optional<MembershipNotice> HistoryGuard::create_membership_notice() const {
+  MembershipNotice notice{.membership = context_.get_placement().get_membership()};
+  const MembershipVersion version = notice.membership.version;
+  if (storage_ != nullptr && storage_->has_active_log()) return notice;
+  // A writer or an empty node has no logs to compare, so it leaves that to the receiver.
+  if (adopted_notice_ && adopted_notice_->membership.version == version) return adopted_notice_;
+  if (storage_ == nullptr) return notice;
+  notice.histories = storage_->get_log_histories(kUnconfirmedEpochCount);
+  notice.received = get_received_histories();
+  const bool lacks_logs =
+      std::ranges::all_of(notice.histories, [](const auto& log) { return log.epochs.empty(); });
+  // A drained node shows its history only once its page store has opened.
+  if (lacks_logs && consumer_ == nullptr && version > kInitialMembershipVersion)
+    return std::nullopt;
+  return notice;
 }
 
 NodeSet HistoryGuard::get_recent_nodes(const TicksByNode& ticks) const {
@@ -131,16 +149,20 @@ bool HistoryGuard::permits_sending(const Message& message) const {
 bool HistoryGuard::admit_packet(NodeId sender, const Packet& packet) {
   const Message& message = packet.message;
   const LogHistories* const histories = storage_ == nullptr ? nullptr : find_histories(message);
+  const auto* const membership = std::get_if<MembershipNotice>(&message);
+  const NodeId source = membership == nullptr ? sender : membership->source.value_or(sender);
   if (const auto* const restarts = std::get_if<ForcedRestartNotice>(&message)) {
     handle_forced_restarts(sender, *restarts);
   } else if (packet.history_id != history_id_) {
     foreign_ticks_[sender] = context_.get_tick_count();
     if (history_id_ != 0) send_forced_restarts(sender);
-  } else if (histories != nullptr && storage_->has_conflict(*histories)) {
+  } else if (histories != nullptr &&
+             (storage_->has_conflict(*histories) ||
+              (membership != nullptr && storage_->has_conflict(membership->received)))) {
     PROBE("history.refused_conflicting_disk");
-    conflict_ticks_[sender] = context_.get_tick_count();
-  } else if (histories != nullptr && !admit_legacy_logs(sender, message, *histories)) {
-    unconfirmed_ticks_[sender] = context_.get_tick_count();
+    conflict_ticks_[source] = context_.get_tick_count();
+  } else if (histories != nullptr && !admit_legacy_logs(source, message, *histories)) {
+    unconfirmed_ticks_[source] = context_.get_tick_count();
   } else if (const auto* const loss = std::get_if<LostEntryNotice>(&message)) {
     // A witness with another membership has asked other replicas.
     if (packet.membership != context_.get_placement().get_id()) return false;
@@ -233,6 +255,8 @@ void HistoryGuard::handle_forced_restarts(NodeId sender, const ForcedRestartNoti
 void HistoryGuard::set_forced_restarts(ForcedRestartList list) {
   forced_restarts_ = std::move(list);
   history_id_ = compute_history_id(forced_restarts_);
+  // Its histories may have entries that the restart discards.
+  adopted_notice_.reset();
 }
 
 std::optional<std::string> HistoryGuard::find_fence_reason(const ForcedRestartList& list,

@@ -76,8 +76,11 @@ class HistoryGuard {
   [[nodiscard]] LogHistories get_latest_histories() const {
     return storage_->get_log_histories(/*chosen_epoch_count=*/1);
   }
-  // Returns more epochs, or nothing at a writer and at a storage node with an active log replica.
-  [[nodiscard]] LogHistories get_unconfirmed_histories() const;
+  // Call this before the node adopts the membership of notice.
+  void record_membership_source(NodeId sender, MembershipNotice notice);
+  // Returns the node's membership with the histories of the disk that it came from, unless an
+  // active log replica has confirmed it. Returns nothing while those are unknown.
+  [[nodiscard]] std::optional<MembershipNotice> create_membership_notice() const;
   // These return the nodes whose recent messages have shown other forced restarts, or conflicting
   // logs.
   [[nodiscard]] NodeSet get_foreign_nodes() const { return get_recent_nodes(foreign_ticks_); }
@@ -138,6 +141,7 @@ class HistoryGuard {
   const LogConsumer* consumer_ = nullptr;
   std::optional<Halt> halt_;
   Snapshot page_origins_;
+  std::optional<MembershipNotice> adopted_notice_;
   ForcedRestartList forced_restarts_;
   std::uint32_t history_id_ = 0;
   // Per node, when the forced restarts may be sent to it again.

@@ -414,6 +414,10 @@ struct MembershipNotice {
   Membership membership;
   // Set by a storage node without an active log replica, whose disk may have another history (E4).
   LogHistories histories;
+  // The last entries that this node has applied, also of the logs that it does not hold.
+  LogHistories received;
+  // Set if the sender has no active log replica, and repeats the notice of this node.
+  std::optional<NodeId> source;
 };
 
 // Asks to become or remain a member.

@@ -149,10 +149,10 @@ void NodeContext::send_status(const MemberStatus& status) {
 void NodeContext::send_membership(NodeId destination) {
   next_notice_ticks_.at(get_node_index(destination)) = tick_count_ + kTicksPerHeartbeat;
   if (placement_.get_version() == 0) return;
-  const MembershipNotice notice{placement_.get_membership(),
-                                history_guard_.get_unconfirmed_histories()};
+  const std::optional<MembershipNotice> notice = history_guard_.create_membership_notice();
+  if (!notice) return;
   output_.send(destination,
-               encode(Packet{placement_.get_id(), notice, history_guard_.get_history_id()}));
+               encode(Packet{placement_.get_id(), *notice, history_guard_.get_history_id()}));
 }
 
 std::optional<Message> NodeContext::receive(NodeId& sender, std::string_view encoded) {
@@ -189,6 +189,7 @@ std::optional<Message> NodeContext::decode_packet(NodeId sender, std::string_vie
   } else if (!history_guard_.admit_packet(sender, *packet)) {
     return std::nullopt;
   } else if (auto* const notice = std::get_if<MembershipNotice>(&packet->message)) {
+    history_guard_.record_membership_source(sender, *notice);
     adopt_membership(std::move(notice->membership));
   } else if (packet->membership != placement_.get_id()) {
     handle_other_membership(sender, packet->membership);

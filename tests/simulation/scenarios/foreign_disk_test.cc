@@ -150,7 +150,8 @@ TEST_F(ForeignDiskTest, DiskWithoutEpochIdsDoesNotImposeItsMembership) {
   run_for(1s);
   const Placement& placement = get_cluster().find_storage(node)->storage_node.get_placement();
   const MembershipVersion expected_version = placement.get_version();
-  MembershipNotice notice{placement.get_membership(), LogHistories(kSlotCount)};
+  MembershipNotice notice{.membership = placement.get_membership(),
+                          .histories = LogHistories(kSlotCount)};
   ++notice.membership.version;
   notice.histories.front() =
       make_entry_history({.epoch = 100, .index = 1000}, /*low_water_mark=*/0);
@@ -158,6 +159,34 @@ TEST_F(ForeignDiskTest, DiskWithoutEpochIdsDoesNotImposeItsMembership) {
                                      1ms);
   run_for(1s);
   EXPECT_EQ(placement.get_version(), expected_version);
+}
+
+class ForeignMembershipTest : public ForeignDiskTest {
+ protected:
+  // Sends destination a later membership, with another history of log 0 in the field `evidence`.
+  void expect_unchanged_membership(NodeId destination, LogHistories MembershipNotice::* evidence) {
+    start_cluster();
+    const Placement& placement =
+        get_cluster().find_storage(get_storage_id(0))->storage_node.get_placement();
+    const MembershipVersion expected_version = placement.get_version();
+    MembershipNotice notice{.membership = placement.get_membership()};
+    ++notice.membership.version;
+    (notice.*evidence).resize(kSlotCount);
+    (notice.*evidence).front() =
+        make_entry_history({.epoch = 1, .index = 2}, make_first_sequence(0));
+    get_cluster().get_network().inject(kForeignNode, destination,
+                                       encode(Packet{placement.get_id(), notice}), 1ms);
+    run_for(1s);
+    EXPECT_EQ(placement.get_version(), expected_version);
+  }
+};
+
+TEST_F(ForeignMembershipTest, WriterDoesNotPassItToStorage) {
+  expect_unchanged_membership(kWriterA, &MembershipNotice::histories);
+}
+
+TEST_F(ForeignMembershipTest, DrainedNodeIsRecognizedByItsCheckpoint) {
+  expect_unchanged_membership(get_storage_id(0), &MembershipNotice::received);
 }
 
 TEST_F(ForeignDiskTest, SalvagedDiskChangesNoNodeWithoutAWal) {
