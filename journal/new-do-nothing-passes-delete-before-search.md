@@ -24,7 +24,7 @@ job and claims another.
 
 ## Cost
 
-Those workers now pay that if their queue has had such a conflict. An update that keeps the key still protects
+A claimed job is [exempt for its own queue](new-deduplicated-queue-starves-worker.md). An update that keeps the key still protects
 nothing against `DO NOTHING`.
 
 ## Test

@@ -87,21 +87,41 @@ class LockRivalCheck {
                                                     std::not_fn(uses_entries));
   }
 
-  // Returns the index of the first write below end_index that erases a key which a rival may have
-  // tried to insert, or SIZE_MAX.
-  Result<std::size_t> find_contended_erase(std::size_t end_index) {
+  // Finds the writes below end_index that erase a key which a rival may have tried to insert.
+  // Returns the index of the first for the claimed rows of each table, and under kNone for all
+  // other rows.
+  Result<std::map<TreeId, std::size_t>> find_contended_erases(std::size_t end_index) {
     const RowBuffer& writes = transaction_.get_writes();
-    std::set<TreeId> checked_trees;
+    std::set<TreeId> unmarked_trees;
+    std::map<TreeId, std::size_t> write_indexes;
     for (std::size_t index = 0; index < std::min(end_index, writes.get_write_count()); ++index) {
       const RowBuffer::Write& write = writes.get_write(index);
-      if (write.value || !checked_trees.insert(write.tree).second) continue;
+      if (write.value || unmarked_trees.contains(write.tree)) continue;
       const TreeKey marker = locate_key_conflict_marker(write.tree);
-      if (TRY(target_.contains(marker.tree, marker.key, mode_))) return index;
+      if (TRY(target_.contains(marker.tree, marker.key, mode_))) {
+        write_indexes.try_emplace(TRY(find_table_of_claim(write)), index);
+        if (write_indexes.contains(TreeId::kNone)) break;
+      } else {
+        unmarked_trees.insert(write.tree);
+      }
     }
-    return SIZE_MAX;
+    return write_indexes;
   }
 
  private:
+  // Returns kNone unless write, to a unique index, belongs to a row with a named lock.
+  Result<TreeId> find_table_of_claim(const RowBuffer::Write& write) {
+    TreeKey row{transaction_.get_table_tree(write.tree), std::string(write.key)};
+    if (row.tree != write.tree) {
+      const PageRef leaf =
+          TRY(find_position(transaction_.get_pages().get_view(), write.tree, write.key)).page.image;
+      row.key = find_value(*leaf, write.key).value_or("");
+      // No rival can find an uncommitted key, or one with a NULL, which has no value.
+      if (row.key.empty()) return row.tree;
+    }
+    return transaction_.is_key_isolated(row) ? row.tree : TreeId::kNone;
+  }
+
   bool ignores_leaf_change(const KeyRead& lock) {
     return transaction_.get_options().is_replayed && !lock.has_same_leaves(target_.get_view());
   }
@@ -136,13 +156,13 @@ Result<std::vector<const KeyRead*>> list_protected_searches(TransactionServices&
   const KeyRead* last_search = nullptr;
   for (const KeyRead& read : transaction.get_reads()) {
     if (read.statement_number == 0) continue;
-    searched_trees.emplace(read.statement_number, read.tree);
+    searched_trees.emplace(read.statement_number, transaction.get_table_tree(read.tree));
     last_search = &read;
   }
   if (last_search == nullptr) return searches;
 
   LockRivalCheck check(services, transaction, target, mode);
-  const std::size_t erase_index = TRY(check.find_contended_erase(last_search->write_count));
+  const auto erase_indexes = TRY(check.find_contended_erases(last_search->write_count));
   // For each tree with locks that may have a rival, whether they protect the searches of that tree
   // too.
   std::map<TreeId, bool> passed_trees;
@@ -157,11 +177,16 @@ Result<std::vector<const KeyRead*>> list_protected_searches(TransactionServices&
         TRY(check.may_have_rival_of_insertion(read))) {
       passed_trees[read.tree] = true;
     }
+    // A deleted job does not protect its own queue, or a steady producer would starve its worker.
+    const auto precedes_read = [&](const auto& erase) {
+      return erase.second < read.write_count &&
+             !searched_trees.contains({read.statement_number, erase.first});
+    };
     const auto protects_read = [&](const auto& passed) {
       return passed.second || !searched_trees.contains({read.statement_number, passed.first});
     };
-    if (read.statement_number != 0 &&
-        (read.write_count > erase_index || std::ranges::any_of(passed_trees, protects_read))) {
+    if (read.statement_number != 0 && (std::ranges::any_of(erase_indexes, precedes_read) ||
+                                       std::ranges::any_of(passed_trees, protects_read))) {
       searches.push_back(&read);
     }
     if (&read == last_search) break;

@@ -6,7 +6,7 @@
 #include "txn/conflict_error.h"
 #include "txn/internal_trees.h"
 #include "txn/key_markers.h"
-#include "txn/row_placer.h"
+#include "txn/runner.h"
 
 namespace quorate {
 namespace {
@@ -191,10 +191,15 @@ void RowTransaction::mark_isolated_reads() {
   }
 }
 
+// Private leaves would conflict on the page of a marker, so a separate transaction sets it.
 Result<void> RowTransaction::set_key_conflict_markers() {
   for (const TreeId tree : key_conflict_trees_) {
     if (pages_->has_allocated(tree)) continue;
-    TRY(set_shared_lock_marker(*this, pages_->get_view(), locate_key_conflict_marker(tree)));
+    const TreeKey marker = locate_key_conflict_marker(tree);
+    if (TRY(find_position(pages_->get_view(), marker.tree, marker.key)).has_key(marker.key))
+      continue;
+    TRY(Runner(services_).run_maintenance(
+        {}, [&](PageTransaction& transaction) { return transaction.record_key_conflict(tree); }));
   }
   return {};
 }

@@ -80,6 +80,9 @@ class RowTransaction final : public Transaction {
     key_conflict_trees_.insert(tree);
     return {};
   }
+  void register_index_tree(TreeId index_tree, TreeId table_tree) override {
+    table_trees_[index_tree] = table_tree;
+  }
   void enforce_leaf_conflicts() override { options_.is_replayed = false; }
   Result<bool> may_have_written(TreeId tree, std::string_view key) override;
   [[nodiscard]] std::optional<std::size_t> get_write_count() const override {
@@ -128,6 +131,14 @@ class RowTransaction final : public Transaction {
   // Returns whether it has marked kBarrierTree.
   [[nodiscard]] bool has_barrier() const { return has_barrier_; }
   [[nodiscard]] const RowBuffer& get_writes() const { return writes_; }
+  // Returns tree itself without register_index_tree.
+  [[nodiscard]] TreeId get_table_tree(TreeId tree) const {
+    const auto entry = table_trees_.find(tree);
+    return entry == table_trees_.end() ? tree : entry->second;
+  }
+  [[nodiscard]] bool is_key_isolated(const TreeKey& key) const {
+    return isolated_keys_.contains(key);
+  }
   // Requires a read with kIsolate.
   [[nodiscard]] const IsolatedKey& get_isolated_key(const KeyRead& read) const {
     return isolated_keys_.at({read.tree, read.range.begin});
@@ -220,6 +231,7 @@ class RowTransaction final : public Transaction {
   bool is_stale_ = false;
   bool has_stale_search_ = false;
   absl::btree_map<TreeKey, IsolatedKey> isolated_keys_;
+  absl::btree_map<TreeId, TreeId> table_trees_;
   std::vector<SharedRowLock> shared_locks_;
   // A rollback keeps these, because the client has seen the conflict.
   std::set<TreeId> key_conflict_trees_;

@@ -172,6 +172,8 @@ class Transaction {
   // Requires isolate_key.
   virtual void set_child_ranges(TreeId /*tree*/, std::string_view /*key*/,
                                 const std::vector<TreeRange>& /*ranges*/) {}
+  // Declares that index_tree belongs to the table in table_tree, which has a key of isolate_key.
+  virtual void register_index_tree(TreeId /*index_tree*/, TreeId /*table_tree*/) {}
   // Declares that the result depends on the order of the commits, and not only on the values read.
   // A conflict on a table leaf is then not resolved by comparing rows.
   virtual void enforce_leaf_conflicts() {}

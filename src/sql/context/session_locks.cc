@@ -151,6 +151,9 @@ Result<RowLockOutcome> SessionLocks::try_lock_row(const TableSchema& table,
     return kRowChanged;
   }
   if (context_.settings.get_isolation() == IsolationLevel::kReadCommitted) {
+    for (const IndexSchema& index : table.indexes) {
+      transaction.register_index_tree(index.tree, tree);
+    }
     if (const auto ranges = TRY(list_child_ranges(context_, table, row_key)))
       transaction.set_child_ranges(tree, row_key, *ranges);
   }

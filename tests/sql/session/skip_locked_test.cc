@@ -542,6 +542,21 @@ TEST_F(SkipLockedTest, ErasedUniqueKeyProtectsALaterSearch) {
   }
 }
 
+TEST_F(SkipLockedTest, DeletedJobProtectsASearchOfAnotherTable) {
+  session_.run_statements("INSERT INTO jobs VALUES (1) ON CONFLICT DO NOTHING");
+  for (const auto& [source, expected] : {std::pair("jobs WHERE due = '2028-01-01'", "COMMIT"),
+                                         {"depots WHERE id > 1", "ERROR 40001"}}) {
+    session_.run_statements(fmt::format(
+        "BEGIN ISOLATION LEVEL READ COMMITTED; {}; SELECT FROM {} FOR UPDATE SKIP LOCKED",
+        delete_job_, source));
+    peer_.run_statements(
+        "INSERT INTO jobs SELECT max(id) + 1, '2028-01-01' FROM jobs;"
+        "INSERT INTO depots SELECT max(id) + 1 FROM depots");
+    EXPECT_THAT(session_.execute_query("COMMIT"), has_responses(expected)) << source;
+    peer_.run_statements("DELETE FROM depots WHERE id > 1");
+  }
+}
+
 TEST_F(SkipLockedTest, ProtectedSearchLosesOnlyToARowThatMayMatch) {
   session_.run_statements(
       "CREATE TABLE tasks (depot_id bigint REFERENCES depots, state varchar, is_done bool, payload "

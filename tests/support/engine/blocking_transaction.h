@@ -122,6 +122,9 @@ class BlockingTransaction final : public Transaction {
   Result<void> record_key_conflict(TreeId tree) override {
     return caller_.run_call([&] { return target_.record_key_conflict(tree); });
   }
+  void register_index_tree(TreeId index_tree, TreeId table_tree) override {
+    target_.register_index_tree(index_tree, table_tree);
+  }
   void enforce_leaf_conflicts() override { target_.enforce_leaf_conflicts(); }
   Result<std::shared_ptr<const RowWatch>> watch_row(TreeId tree, std::string_view key) override {
     return run_operation([&] { return target_.watch_row(tree, key); });
