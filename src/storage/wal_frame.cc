@@ -12,7 +12,8 @@
 namespace quorate {
 namespace {
 
-constexpr std::uint32_t kFormatVersion = 2;
+// Has the frames of version 2. It keeps earlier builds from opening the page store beside the WAL.
+constexpr std::uint32_t kFormatVersion = 3;
 // Has no sector checksums. It is only read.
 constexpr std::uint32_t kLegacyFormatVersion = 1;
 

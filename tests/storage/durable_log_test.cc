@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "storage/wal_frame.h"
+
 namespace quorate {
 namespace {
 
@@ -83,6 +85,14 @@ TEST(ReplayedLogTest, UnchosenMarkerAmongEpochStartsIsNoConflict) {
 
   EXPECT_FALSE(skipped.conflicts_with(peer));
   EXPECT_TRUE(peer.conflicts_with(make_entry_history({4, 150}, /*low_water_mark=*/0)));
+}
+
+// Builds with version 2 drop the directory's write numbers, so they must not start on this data.
+TEST(WalRecordTest, FrameHasAFormatVersionThatEarlierBuildsRefuse) {
+  constexpr std::size_t kVersionOffset = 4;
+  std::string frame(kWalFrameHeaderBytes, '\0');
+  seal_wal_frame(frame, /*file_sequence=*/1, /*file_salt=*/1);
+  EXPECT_GT(frame.at(kVersionOffset), 2);
 }
 
 TEST(WalRecordTest, ForcedRestartListKeepsItsStoredBytes) {
