@@ -14,6 +14,17 @@ Epoch get_last_epoch(const LogHistory& log) {
   return log.epochs.empty() ? 0 : log.epochs.back().epoch;
 }
 
+LogPosition get_chosen_position(const LogHistory& log) {
+  const auto chosen = std::ranges::find_if(
+      log.epochs.rbegin(), log.epochs.rend(),
+      [&](const auto& range) { return range.first_index <= log.chosen_index; });
+  return {chosen == log.epochs.rend() ? 0 : chosen->epoch, log.chosen_index};
+}
+
+bool may_hold_entry(const LogHistory& log, LogPosition position) {
+  return get_last_epoch(log) >= position.epoch && get_last_index(log) >= position.index;
+}
+
 }  // namespace
 
 bool LegacyLogCheck::would_replace_chosen_entry(Slot slot, const LogHistory& log,
@@ -25,14 +36,14 @@ bool LegacyLogCheck::would_replace_chosen_entry(Slot slot, const LogHistory& log
          });
 }
 
-std::size_t LegacyLogCheck::count_possible_holders(Slot slot, LogIndex index,
+std::size_t LegacyLogCheck::count_possible_holders(Slot slot, LogPosition position,
                                                    const Placement& placement) const {
   std::size_t holder_count = 0;
   std::size_t lost_count = 0;
   std::set<NodeId> supporting_nodes;
   for (const auto& [node, logs] : histories_) {
     const LogHistory& log = logs.at(slot);
-    if (get_last_index(log) >= index) {
+    if (may_hold_entry(log, position)) {
       ++holder_count;
       supporting_nodes.insert(node);
       std::ranges::copy_if(
@@ -57,15 +68,13 @@ bool LegacyLogCheck::has_unconfirmed_entry(NodeId left, NodeId right,
         !placement.find_log_replica(slot, left) || !placement.find_log_replica(slot, right)) {
       continue;
     }
-    if (would_replace_chosen_entry(slot, left_log, right_log) ||
-        would_replace_chosen_entry(slot, right_log, left_log)) {
-      return true;
-    }
-    const LogIndex chosen_index = std::max(left_log.chosen_index, right_log.chosen_index);
-    if (std::min(get_last_index(left_log), get_last_index(right_log)) < chosen_index &&
-        count_possible_holders(slot, chosen_index, placement) < kQuorum - 1) {
-      return true;
-    }
+    const auto is_unconfirmed = [&](const LogHistory& log, const LogHistory& other) {
+      const LogPosition chosen = get_chosen_position(log);
+      return would_replace_chosen_entry(slot, log, other) ||
+             (!may_hold_entry(other, chosen) &&
+              count_possible_holders(slot, chosen, placement) < kQuorum - 1);
+    };
+    if (is_unconfirmed(left_log, right_log) || is_unconfirmed(right_log, left_log)) return true;
   }
   return false;
 }

@@ -26,9 +26,9 @@ class LegacyLogCheck {
   // entry of other. In one history, a still higher epoch must have chosen that entry (L4).
   [[nodiscard]] bool would_replace_chosen_entry(Slot slot, const LogHistory& log,
                                                 const LogHistory& other) const;
-  // Counts the nodes that have the entry at index, have lost that log, or have a shorter WAL of a
-  // holder's cluster, which may have been truncated.
-  [[nodiscard]] std::size_t count_possible_holders(Slot slot, LogIndex index,
+  // Counts the nodes that have the entry at position, have lost that log, or have a shorter WAL of
+  // a holder's cluster, which may have been truncated.
+  [[nodiscard]] std::size_t count_possible_holders(Slot slot, LogPosition position,
                                                    const Placement& placement) const;
 
   std::map<NodeId, LogHistories> histories_;

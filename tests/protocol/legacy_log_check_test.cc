@@ -41,6 +41,20 @@ TEST(LegacyLogCheckTest, HighestEpochMustFollowEveryChosenEntry) {
   EXPECT_FALSE(check.has_unconfirmed_entry(nodes[2], nodes[1], placement));
 }
 
+TEST(LegacyLogCheckTest, EntryOfAnotherEpochAtTheSameIndexIsNoHolder) {
+  const Placement placement = make_placement();
+  const ReplicaSet& nodes = placement.get_log_replicas(0);
+  LegacyLogCheck check;
+  LogHistories histories = make_histories(3, /*is_lost=*/false);
+  histories.front().append_entry({.position = {.epoch = 1, .index = 4}});
+  for (const NodeId node : nodes) {
+    check.record_histories(node, histories);
+  }
+  histories.front() = make_entry_history({.epoch = 2, .index = 4}, /*low_water_mark=*/0);
+  check.record_histories(nodes[0], histories);
+  EXPECT_TRUE(check.has_unconfirmed_entry(nodes[0], nodes[1], placement));
+}
+
 TEST(LegacyLogCheckTest, DamagedLogCountsAsAPossibleHolder) {
   const Placement placement = make_placement();
   const ReplicaSet& nodes = placement.get_log_replicas(0);

@@ -16,6 +16,9 @@ def reproduce_bug(options: argparse.Namespace) -> None:
             extract_fixture("0.1.0/cluster.tar.xz", cluster.data_directory, "storage-2/pages")
         cluster.run_cli("cluster", "start", check=False)
         if not wait_until(lambda: cluster.get_nodes()["storage-2"]["state"] == "up", 30):
+            detail = cluster.get_nodes()["storage-2"]["detail"]
+            if "the pages may be of another cluster" not in detail:
+                raise BugFound(f"expected storage-2 to report foreign pages, got: {detail}")
             return
         result = cluster.run_cli("cluster", "verify", check=False)
         if result.returncode:
