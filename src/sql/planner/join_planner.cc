@@ -37,9 +37,14 @@ void guard_left_key(const plan::Join& join, std::size_t key_index, const SlotSet
   std::vector<Expression> guards;
   for (std::size_t index = 0; index < join.conjuncts.size(); ++index) {
     const Expression& conjunct = join.conjuncts[index];
+    // PostgreSQL tests every left row of a semijoin, but only the matching ones of an antijoin.
+    const bool may_fail =
+        join.kind == JoinKind::kSemi && index < key_index && index == guards.size();
     if (!has_intersection(get_read_slots(conjunct), right_slots) && !is_volatile(conjunct) &&
-        !has_subquery(conjunct) && (index < key_index || !can_fail(conjunct))) {
-      guards.push_back(conjunct);
+        !has_subquery(conjunct) && (may_fail || !can_fail(conjunct))) {
+      // AND continues after NULL.
+      guards.push_back(
+          plan::make_expression(plan::Construct::kIsTrue, plan::kBooleanType, conjunct));
     }
   }
   if (guards.empty()) return;

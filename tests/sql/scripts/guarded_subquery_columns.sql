@@ -54,3 +54,8 @@ SELECT id FROM remarks r WHERE EXISTS (
   SELECT FROM invoices WHERE number = r.target::int AND r.kind = 'invoice') ORDER BY id;
 SELECT id FROM remarks r WHERE EXISTS (
   SELECT FROM invoices WHERE r.target ~ '^[0-9]+$' AND number = r.target::int) ORDER BY id;
+INSERT INTO remarks VALUES (5, NULL, 'south');
+SELECT id FROM remarks r WHERE EXISTS (
+  SELECT FROM invoices WHERE r.kind = 'invoice' AND r.target::int > 0 AND number = r.id + 6) ORDER BY id;
+SELECT id FROM remarks r WHERE NOT EXISTS (
+  SELECT FROM invoices WHERE r.target::int > 0 AND number = r.id + 6) ORDER BY id;
