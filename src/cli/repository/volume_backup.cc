@@ -47,15 +47,18 @@ class VolumeBackup {
 
     const UnixTime local_end_time = get_unix_time();
     const UnixTime copy_end_time = client_.get_cluster_time();
+    // This is later if this machine's clock is behind.
+    const UnixTime node_end_time = TRY(wait_for_status({})).node_time;
     ArchiveState state = TRY(wait_for_archive(copy_end_time, manifest.required));
     TRY(check_for_gap(job.start, state));
     const RestorePoint point = TRY(find_restore_point(repository_, manifest, state.end, {}));
     // The archive's time is the latest if the writers' clocks were set back.
-    manifest.consistent_time = std::max({copy_end_time, job.start.archive.end.complete_time,
-                                         get_last_commit_time(job.start, point)});
+    manifest.consistent_time =
+        std::max({copy_end_time, node_end_time, job.start.archive.end.complete_time,
+                  get_last_commit_time(job.start, point)});
     if (Duration(manifest.consistent_time - get_unix_time()) > kArchiveTimeout) {
       return make_error(ErrorCode::kObjectNotInPrerequisiteState,
-                        "the backup contains a commit of {}, which is over {} s in the future: "
+                        "the backup can contain a commit of {}, which is over {} s in the future: "
                         "correct the clocks and repeat the command",
                         format_unix_time(manifest.consistent_time), kArchiveTimeout.count());
     }

@@ -138,6 +138,7 @@ void VolumeClient::limit_start_time(VolumeStatus& status, Duration query_duratio
   status.storage_time = find_median(system_times);
   const UnixTime reply_time =
       writer_times.empty() ? status.storage_time : find_median(writer_times);
+  status.node_time = std::min(status.storage_time, reply_time);
   is_clock_lead_confirmed_ =
       !writer_times.empty() && Duration(status.storage_time - reply_time) <= kMinClockLead;
   const Duration lead(status.local_start_time - reply_time);

@@ -22,6 +22,8 @@ struct VolumeStatus {
   UnixTime local_start_time = 0;
   // The median of the storage nodes' clocks.
   UnixTime storage_time = 0;
+  // The earlier of that and the time of the writers, if one is running.
+  UnixTime node_time = 0;
   // S2: every entry that was chosen before start_time is at or below its log's position.
   LogPositions targets;
   std::vector<DescribedNode> nodes;

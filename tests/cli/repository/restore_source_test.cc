@@ -46,6 +46,14 @@ TEST_F(RestoreSourceTest, OmitsAnEntryUntilItsDependencyIsArchived) {
   EXPECT_EQ(describe_restore({}), "backups 1-1, entries 1 1 0");
 }
 
+TEST_F(RestoreSourceTest, ReportsACommitWhoseDependencyIsNotArchived) {
+  write_backup(10, /*is_full=*/true);
+  add_entry(0, 20, {{0, 1}});
+  write_log_file(30);
+  EXPECT_EQ(get_restore_error(19), "");
+  EXPECT_THAT(get_restore_error(20), HasSubstr("omits some commits"));
+}
+
 TEST_F(RestoreSourceTest, AClockFarAheadDoesNotHideLaterCommits) {
   write_backup(0, /*is_full=*/true);
   add_entry(0, 9000 * kSecond);

@@ -40,7 +40,7 @@ def count_rows_at_occurrence(
     command = [options.quorate, "restore", "--verify-only", *arguments]
     result = subprocess.run(command, capture_output=True, text=True)
     print(result.stdout, result.stderr)
-    if result.returncode:
+    if result.returncode and not options.control:
         if f"--occurrence {occurrence_number}:" not in result.stderr:
             raise BugFound(f"expected --occurrence {occurrence_number} in: {result.stderr}")
         arguments = [*arguments, "--occurrence", occurrence_number]
