@@ -118,8 +118,11 @@ bool Runner::add_lost_pages(RetryState& retry_state, const Outcome& outcome) con
       if (!access.is_private && pages.size() < kMaxClaimedPageCount) pages.push_back(access.page);
     }
   }
-  if ((is_large || retry_state.is_long()) && retry_state.kind == TurnKind::kExclusive &&
-      retry_state.turn_pages.empty() && pages.size() < kMaxClaimedPageCount) {
+  // The last leaf of a searched queue can be split before each retry.
+  const bool is_starving = retry_state.is_retry && retry_state.loss_count > kMaxPartialLossCount;
+  if ((is_large || retry_state.is_long() || is_starving) &&
+      retry_state.kind == TurnKind::kExclusive && retry_state.turn_pages.empty() &&
+      pages.size() < kMaxClaimedPageCount) {
     retry_state.splits = SplitTracker(*outcome.write_set);
   }
   sort_and_deduplicate(pages);
