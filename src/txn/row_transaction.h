@@ -195,7 +195,7 @@ class RowTransaction final : public Transaction {
   // another result at point.
   Result<void> compare_reads(std::uint64_t first_number, const SyncPointRef& point,
                              ReadMode min_mode, ReadMode max_mode = ReadMode::kExclusive);
-  Result<void> confirm_skipping_reads();
+  Result<void> confirm_skipping_reads() override;
   Result<void> confirm_reads(std::uint64_t first_number, ReadMode min_mode = ReadMode::kSkipping);
   Failure make_stale_error();
 

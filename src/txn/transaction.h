@@ -99,6 +99,8 @@ class Transaction {
   // (see TransactionOptions::requires_current_data). Call before sending a result after which the
   // client may not commit, such as a constraint violation. May take a round trip.
   virtual Result<void> confirm_statement() = 0;
+  // Confirms only the kSkipping reads of an interactive statement, as its commit would.
+  virtual Result<void> confirm_skipping_reads() { return {}; }
 
   // The returned value is valid until the next call on this transaction.
   virtual Result<std::optional<std::string_view>> get(TreeId tree, std::string_view key,

@@ -166,6 +166,8 @@ class Proposer {
     if (tables_.empty()) return {};
     // The adoption exempts the transaction from C1, so only the catalog header orders it.
     CHECK(has_changed_catalog(), "a transaction without a catalog change has a schema proposal");
+    // A later confirmation would take the publication for a concurrent schema change.
+    TRY(transaction_.confirm_skipping_reads());
     id_ = proposal_ids.emplace_back(generate_proposal_id(context_, manager));
     for (auto& [table_id, table] : tables_) {
       for (IndexSchema& index : table.indexes) {
