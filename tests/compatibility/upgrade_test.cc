@@ -86,7 +86,7 @@ TEST_P(UpgradeTest, RestoresBackup) {
   expect_released_results();
 }
 
-INSTANTIATE_TEST_SUITE_P(Releases, UpgradeTest, testing::Values("0.1.0", "9e4685c"));
+INSTANTIATE_TEST_SUITE_P(Releases, UpgradeTest, testing::Values("0.1.0", "9e4685c", "af8ddc8"));
 
 class ReleasedRepositoryTest : public UpgradeTest {
  protected:
@@ -135,7 +135,11 @@ TEST_P(ReleasedRepositoryTest, AcceptsABackupOfTheUpgradedCluster) {
   }
 }
 
-TEST_P(ReleasedRepositoryTest, FirstBackupAfterTheUpgradeIsFull) {
+INSTANTIATE_TEST_SUITE_P(Releases, ReleasedRepositoryTest, testing::Values("9e4685c", "af8ddc8"));
+
+using RepositoryWithoutEpochIdsTest = ReleasedRepositoryTest;
+
+TEST_P(RepositoryWithoutEpochIdsTest, FirstBackupAfterTheUpgradeIsFull) {
   ASSERT_NO_FATAL_FAILURE(start_released_cluster());
   for (int backup_count = 0; backup_count < 2; ++backup_count) {
     ASSERT_TRUE(is_success(run_quorate(
@@ -145,7 +149,7 @@ TEST_P(ReleasedRepositoryTest, FirstBackupAfterTheUpgradeIsFull) {
               testing::ContainsRegex("\n3 +full .*\n4 +incremental "));
 }
 
-INSTANTIATE_TEST_SUITE_P(Releases, ReleasedRepositoryTest, testing::Values("9e4685c"));
+INSTANTIATE_TEST_SUITE_P(Releases, RepositoryWithoutEpochIdsTest, testing::Values("9e4685c"));
 
 using ReleasedViewTest = UpgradeTest;
 
