@@ -1,6 +1,7 @@
 // One disk from another history of the volume, beside five intact ones (E4, R6).
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/simulation/cluster/forced_restart.h"
 #include "tests/simulation/scenarios/log_scenario.h"
@@ -164,7 +165,8 @@ TEST_F(ForeignDiskTest, DiskWithoutEpochIdsDoesNotImposeItsMembership) {
 class ForeignMembershipTest : public ForeignDiskTest {
  protected:
   // Sends destination a later membership, with another history of log 0 in the field `evidence`.
-  void expect_unchanged_membership(NodeId destination, LogHistories MembershipNotice::* evidence) {
+  void expect_unchanged_membership(NodeId destination, LogHistories MembershipNotice::* evidence,
+                                   LogPosition last_entry = {.epoch = 1, .index = 2}) {
     start_cluster();
     const Placement& placement =
         get_cluster().find_storage(get_storage_id(0))->storage_node.get_placement();
@@ -172,8 +174,7 @@ class ForeignMembershipTest : public ForeignDiskTest {
     MembershipNotice notice{.membership = placement.get_membership()};
     ++notice.membership.version;
     (notice.*evidence).resize(kSlotCount);
-    (notice.*evidence).front() =
-        make_entry_history({.epoch = 1, .index = 2}, make_first_sequence(0));
+    (notice.*evidence).front() = make_entry_history(last_entry, make_first_sequence(0));
     get_cluster().get_network().inject(kForeignNode, destination,
                                        encode(Packet{placement.get_id(), notice}), 1ms);
     run_for(1s);
@@ -187,6 +188,22 @@ TEST_F(ForeignMembershipTest, WriterDoesNotPassItToStorage) {
 
 TEST_F(ForeignMembershipTest, DrainedNodeIsRecognizedByItsCheckpoint) {
   expect_unchanged_membership(get_storage_id(0), &MembershipNotice::received);
+}
+
+// An expected failure: nothing conflicts, and one notice suffices.
+TEST_F(ForeignMembershipTest, LongerHistoryDoesNotImposeIt) {
+  EXPECT_NONFATAL_FAILURE(
+      expect_unchanged_membership(get_storage_id(0), &MembershipNotice::received,
+                                  {.epoch = 100, .index = 1000}),
+      "expected_version");
+  abandon_history();
+}
+
+// An expected failure: a writer has no logs to compare.
+TEST_F(ForeignMembershipTest, WriterDoesNotAdoptIt) {
+  expect_unchanged_membership(kWriterA, &MembershipNotice::histories);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run(kWriterA, plan_increment({kX})), Outcome::kCommitted),
+                          "kCommitted");
 }
 
 TEST_F(ForeignDiskTest, SalvagedDiskChangesNoNodeWithoutAWal) {
