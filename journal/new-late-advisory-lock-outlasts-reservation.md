@@ -22,9 +22,6 @@ A retry with a fixed snapshot does the same, but only if it has to wait and has 
 lost. Its next statement reserves the pages, and moves to a current snapshot
 [as `SKIP LOCKED` does](new-later-skip-locked-fails.md). A `SERIALIZABLE`, large or schema-changing transaction cannot move.
 
-A foreign key check on that page does not count as a use. An independent model tester showed that the insert of a
-child otherwise kept the starvation (`child_insert_before_advisory_lock_starves.py`).
-
 Moving after every advisory lock was rejected, because each move checks all earlier reads. Taking the loser's locks before the
 retry's snapshot was rejected and not built: a transaction that is no retry would hold locks that it never
 requested, and could deadlock.

@@ -18,11 +18,6 @@ the leaf of the last loss.
 After a loss on a row with a named lock, the list has the leaves of all such rows. After one on a search, it has
 those of the later searches. Other losses do not reserve them, because all workers of a queue share those leaves.
 
-An independent model tester then showed two losses before the commit, which reserved nothing. A stale search now
-names its leaves too. Without that, [protecting claimed jobs](new-claimed-job-does-not-protect-search.md) had
-made a worker that claims three jobs fail in every retry, in no release. A `NOWAIT` that meets a changed row
-reads up to 1,024 of its remaining rows before it fails, so that their leaves are reserved.
-
 ## Cost
 
 Writers of those leaves wait for the retry.

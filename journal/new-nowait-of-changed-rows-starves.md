@@ -1,0 +1,25 @@
+# A `NOWAIT` of twelve busy rows starved
+
+## Found by
+
+An independent model tester, report `row-lock-fixes`.
+
+## Symptom
+
+All 8 attempts got `40001`.
+
+## Cause
+
+The statement failed at its first changed row, so the retry did not reserve the later rows.
+
+## Fix
+
+Before it fails, it takes plain locks on up to 1,024 of its remaining rows.
+
+## Cost
+
+Their writers wait for the retry. The test commits its fifth attempt.
+
+## Test
+
+`tests/regressions/nowait_of_changed_rows_starves.py`
