@@ -23,7 +23,6 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         second.execute("CREATE SEQUENCE ids CACHE 1")
         source.run_cli("backup", *location)
         source.run_cli("cluster", "fault", "partition", "writer-1", "--peers", "writer-2")
-        source.run_cli("cluster", "fault", "delay", "storage", "--peers", "writer-2", "--ms", 30)
         first.execute("SELECT nextval('ids')")
         writer_pid = source.get_nodes()["writer-1"]["pid"]
         step_time = time.monotonic()
@@ -36,10 +35,10 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         source.run_cli("backup", *location)
     with restore_cluster(options, *location, "--to-time", restore_time) as (target, _):
         (actual,) = target.open_connection().execute("SELECT nextval('ids')").fetchone()
-    # On an overloaded machine, the relay can take longer than writer-1 has to wait for it.
-    if actual != 3 and elapsed_seconds < RELAY_SECONDS:
+    if actual != 3:
         raise BugFound(f"expected nextval 3, got {actual}")
-    print(f"nextval is {actual}; it was acknowledged {elapsed_seconds:.3f} s after the step")
+    if elapsed_seconds < RELAY_SECONDS and not options.control:
+        raise BugFound(f"expected no acknowledgement within {RELAY_SECONDS} s of the step")
 
 
 run_reproduction(reproduce_bug)

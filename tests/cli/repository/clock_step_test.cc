@@ -64,6 +64,8 @@ TEST_F(ClockStepTest, StepOverATimeIsNoOccurrence) {
   archive_commits(111, 115, 3600);
   write_log_file(130 * kSecond);
   EXPECT_THAT(get_restore_error(125 * kSecond), HasSubstr("is ambiguous"));
+  EXPECT_EQ(describe_restore(125 * kSecond, 1), "backups 1-1, entries 10 0 0");
+  EXPECT_EQ(describe_restore(125 * kSecond, 2), "backups 1-1, entries 15 0 0");
   archive_commits(131, 150);
   for (const UnixTime second : {110, 125, 140}) {
     EXPECT_EQ(get_restore_error(second * kSecond), "") << second;
