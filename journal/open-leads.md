@@ -34,7 +34,10 @@ related bug. The confirmed open bugs are the README's [known issues](../README.m
 | Clients | psycopg got `26000` with pipelines and timeouts of 2 to 10 ms. An idle timeout still runs after an error and a Flush |
 | Clients | A writer once lost all its connections without exiting. Any role can set `temp_file_limit` |
 | Schema | `DROP TABLE ... CASCADE` and `DROP COLUMN` are accepted while a deferred check would fail. PostgreSQL gives `55006` |
-| Locks | With replay, a lock holder's `COMMIT` stalled for 1 to 3 s. `FOR KEY SHARE` fails a `FOR NO KEY UPDATE NOWAIT` holder once |
+| Locks | With replay, a lock holder's `COMMIT` stalled for 1 to 3 s. `SELECT pg_advisory_xact_lock(id) FROM t` stalled for 3 to 7 s |
+| Locks | Replayed transactions with a late advisory lock made 7 commits in 12 s, against 25 at `af8ddc8`; in another run, 5 against 166 |
+| Views | `COMMENT ON VIEW` fails a concurrent locking transaction that read the view. A view's `'e'::regtype::text` is schema-qualified |
+| Upgrades | An empty node beside a foreign `wal/` is reported as foreign too |
 | Speed | With 8 MB caches, a fuzzer's commits exceeded 15 to 40 s at commit `9e4685c`. With 16 MB and overload, `verify --tables` took 99 s instead of 1 s |
 | Speed | A multi-column `IN` on a `UNION ALL` view scans the branches if its subquery has `LIMIT`, grouping or a subquery |
 | Speed | On 100,000 rows, these took over 5 s: `= ANY($1)` with 30,000 elements and no index, `EXISTS (...) OR ...`, and a sum to `UNBOUNDED FOLLOWING` |
@@ -50,13 +53,13 @@ related bug. The confirmed open bugs are the README's [known issues](../README.m
 - Behind pgbouncer, a client that starts with `DateStyle=ISO` inherits another's order.
 - A claimed job does not protect a later search against a child that is inserted and deleted again. Nor does an
   `UPDATE` that keeps its key, against `ON CONFLICT DO NOTHING`.
-- A retry whose snapshot cannot move, such as a `SERIALIZABLE` one, can starve behind an advisory lock that it takes after a write.
+- The first `FOR SHARE` of a table, in a migration, writes its marker to a page that row locks also write.
 - Thousands of waiters that each hold another lock read the whole lock table every `deadlock_timeout`.
 - A value that is taken from the old sequence during a migration, and inserted after it, can repeat.
 - `pg_dump` refuses a view with both `NATURAL JOIN` and a grouped primary key after a colliding `ADD COLUMN`.
 - A copied repository shares the original's archive hold, so a stopped archiver of one can get a reported gap.
 - The keys of one index share 16,384 markers, so a child insert can get a needless `40001`.
-- A step of a restore has a timeout of 5 minutes, so it needs about 1 to 3 MB/s.
+- A step of a restore has a timeout of 5 minutes, so it needs about 1 to 3 MB/s. Two scan timeouts of 160 s can end a backup.
 
 ## Tests
 
