@@ -84,7 +84,7 @@ void add_verify_command(CLI::App& cluster) {
           ->description("Instead check that tables agree with their indexes and constraints");
   set_action(command, [location, tables]() -> Result<void> {
     if (tables->empty()) return verify_replicas(TRY(location->load_config()));
-    return verify_tables(TRY(get_running_writer_dsns(TRY(get_status(*location)))));
+    return verify_tables(TRY(wait_for_writer_dsns([&] { return get_status(*location); })));
   });
 }
 

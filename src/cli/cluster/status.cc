@@ -7,6 +7,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 #include <set>
+#include <thread>
 
 #include "cli/cluster/cluster_directory.h"
 #include "node/cluster_file.h"
@@ -121,13 +122,14 @@ Json convert_node_status(const NodeStatus& status, const Membership& membership)
   return json;
 }
 
-Result<std::vector<Result<NodeReport>>> collect_reports(const ClusterConfig& config) {
+Result<std::vector<Result<NodeReport>>> collect_reports(const ClusterConfig& config,
+                                                        Duration timeout) {
   std::vector<ControlCall> calls;
   calls.reserve(config.nodes.size());
   for (const NodeConfig& node : config.nodes) {
     calls.push_back({.node = node});
   }
-  return call_nodes(config, calls, kStatusTimeout);
+  return call_nodes(config, calls, timeout);
 }
 
 ClusterStatus summarize_reports(const ClusterConfig& config,
@@ -158,8 +160,12 @@ bool is_own_report(const ClusterDirectory& directory, const NodeConfig& node,
 
 }  // namespace
 
+Result<ClusterStatus> query_nodes(const ClusterConfig& config, Duration timeout) {
+  return summarize_reports(config, TRY(collect_reports(config, timeout)));
+}
+
 Result<ClusterStatus> query_nodes(const ClusterConfig& config) {
-  return summarize_reports(config, TRY(collect_reports(config)));
+  return query_nodes(config, kStatusTimeout);
 }
 
 Result<Membership> get_membership(const ClusterStatus& status) {
@@ -170,7 +176,7 @@ Result<Membership> get_membership(const ClusterStatus& status) {
 Result<ClusterStatus> get_cluster_status(const std::filesystem::path& data_directory) {
   const ClusterDirectory directory(data_directory);
   const ClusterConfig config = TRY(directory.load_config());
-  std::vector<Result<NodeReport>> reports = TRY(collect_reports(config));
+  std::vector<Result<NodeReport>> reports = TRY(collect_reports(config, kStatusTimeout));
   NodeSet taken_nodes;
   for (std::size_t index = 0; index < reports.size(); ++index) {
     const NodeConfig& node = config.nodes[index];
@@ -210,6 +216,18 @@ Result<std::vector<std::string>> get_running_writer_dsns(const ClusterStatus& st
   }
   if (dsns.empty()) return make_error(ErrorCode::kUnavailable, "no writer is up");
   return dsns;
+}
+
+Result<std::vector<std::string>> wait_for_writer_dsns(
+    const std::function<Result<ClusterStatus>()>& get_status) {
+  constexpr auto kTimeout = std::chrono::seconds(5);
+  constexpr auto kPollInterval = std::chrono::milliseconds(100);
+  const auto deadline = std::chrono::steady_clock::now() + kTimeout;
+  while (true) {
+    Result<std::vector<std::string>> dsns = get_running_writer_dsns(TRY(get_status()));
+    if (dsns || std::chrono::steady_clock::now() >= deadline) return dsns;
+    std::this_thread::sleep_for(kPollInterval);
+  }
 }
 
 std::string format_status_json(const ClusterStatus& status) {

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -41,6 +42,9 @@ struct ClusterStatus {
   std::array<std::uint32_t, kReplicaCount + 1> segment_counts{};
 };
 
+// A node that does not answer within timeout counts as down.
+Result<ClusterStatus> query_nodes(const ClusterConfig& config, Duration timeout);
+
 // These return within two seconds.
 Result<ClusterStatus> query_nodes(const ClusterConfig& config);
 Result<ClusterStatus> get_cluster_status(const std::filesystem::path& data_directory);
@@ -55,6 +59,10 @@ Result<Membership> get_membership(const ClusterStatus& status);
 
 // Returns the connection strings of the writers that are up, and fails if there is none.
 Result<std::vector<std::string>> get_running_writer_dsns(const ClusterStatus& status);
+
+// The same, but repeats get_status for up to 5 s while no writer is up.
+Result<std::vector<std::string>> wait_for_writer_dsns(
+    const std::function<Result<ClusterStatus>()>& get_status);
 
 [[nodiscard]] std::string format_status_json(const ClusterStatus& status);
 

@@ -86,7 +86,7 @@ Result<NamesByDigest> digest_current_replicas(const ClusterConfig& config, Place
     Result<NamesByDigest> digests = digest_replicas(config, placement, snapshot, segment);
     if (digests) return digests;
     const ReplicaGroup scanned = placement.get_membership().groups.at(segment);
-    placement = Placement(TRY(get_membership(TRY(query_nodes(config)))));
+    placement = Placement(TRY(get_membership(TRY(query_nodes(config, kCallTimeout)))));
     if (placement.get_membership().groups.at(segment).replicas == scanned.replicas) return digests;
   }
 }
@@ -124,7 +124,7 @@ Result<NamesByDigest> digest_replicas(const ClusterConfig& config, const Placeme
 
 Result<void> verify_replicas(const ClusterConfig& config) {
   const PinnedSnapshot pinned = TRY(pin_snapshot_on_any_writer(config));
-  Placement placement(TRY(get_membership(TRY(query_nodes(config)))));
+  Placement placement(TRY(get_membership(TRY(query_nodes(config, kCallTimeout)))));
   std::uint32_t different_count = 0;
   for (std::uint32_t segment = 0; segment < config.segment_count; ++segment) {
     const auto names_by_digest = TRY(digest_current_replicas(config, placement, pinned.snapshot,
@@ -140,7 +140,7 @@ Result<void> verify_replicas(const ClusterConfig& config) {
                       different_count, config.segment_count);
   }
   fmt::print("the replicas of all {} segments are identical\n", config.segment_count);
-  return check_storage_nodes_answer(TRY(query_nodes(config)));
+  return check_storage_nodes_answer(TRY(query_nodes(config, kCallTimeout)));
 }
 
 }  // namespace quorate
