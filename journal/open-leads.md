@@ -67,3 +67,5 @@ related bug. The confirmed open bugs are the README's [known issues](../README.m
   and its default seed passes. See [bulk loading](bulk-loading.md).
 - `--cache-lag-ms` delays reads by only about 5 ms, because a writer then follows the log replicas. Tests with it are weaker than they seem.
 - The model lacks a repair beside a failed move. `restore --verify-only` does not read the catalog.
+- Cluster tests fail if every node stalls for seconds. Eight did in three runs, once with 20% of the CPU time stolen
+  by the host. The cause of those stalls was not established. In one, a logical restore ended at its first `57P03`.
