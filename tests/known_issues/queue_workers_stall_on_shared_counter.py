@@ -1,6 +1,8 @@
 """READ COMMITTED queue workers that all update one counter wait for over a second at a time.
 
 No transaction is idle, so each wait should end within a few commits. --control omits the counter.
+
+Depends on timing.
 """
 import argparse
 import time

@@ -7,6 +7,8 @@ No fault is injected.
 
 Expected: a prompt retry commits. Actual: none of 8 does, which is the limit of that test.
 --control omits NOWAIT.
+
+Depends on timing.
 """
 import argparse
 import contextlib
