@@ -53,9 +53,10 @@ CLI::App& add_target_options(CLI::App& command, Target& target) {
 // Returns at least one connection string.
 Result<std::vector<std::string>> resolve_dsns(const Target& target) {
   if (!target.dsns.empty()) return target.dsns;
-  return get_running_writer_dsns(TRY(target.cluster_file.empty()
-                                         ? get_cluster_status(target.data_directory)
-                                         : get_remote_cluster_status(target.cluster_file)));
+  return wait_for_writer_dsns([&] {
+    return target.cluster_file.empty() ? get_cluster_status(target.data_directory)
+                                       : get_remote_cluster_status(target.cluster_file);
+  });
 }
 
 Result<void> restore_from_file(RestoreOptions options) {

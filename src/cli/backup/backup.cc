@@ -22,9 +22,14 @@ class BackupJob {
       : connection_(std::move(connection)), writer_(std::move(writer)) {}
 
   Result<void> run() {
-    TRY(connection_.execute("BEGIN READ ONLY"));
-    const client::Rows script = TRY(connection_.execute("TABLE quorate_restore_script"));
-    TRY(connection_.execute("SAVEPOINT before_copy"));
+    client::Rows script;
+    TRY(client::retry_transient_errors([&]() -> Result<void> {
+      TRY(connection_.roll_back());
+      TRY(connection_.execute("BEGIN READ ONLY"));
+      script = TRY(connection_.execute("TABLE quorate_restore_script"));
+      TRY(connection_.execute("SAVEPOINT before_copy"));
+      return {};
+    }));
     for (const client::Row& row : script) {
       BackupStep step{.stage = row.at(0), .table_name = row.at(1), .statement = row.at(2)};
       TRY(step.statement.empty() ? copy_table(step) : writer_.append_step(step));

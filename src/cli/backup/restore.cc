@@ -1,39 +1,90 @@
 #include "cli/backup/restore.h"
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <mutex>
 
 #include "cli/client/maintenance_session.h"
 #include "cli/client/parallel.h"
+#include "cli/client/retry.h"
+#include "types/functions/string_formatting.h"
 
 namespace quorate {
 namespace {
 
 // An index build or a validation sends nothing until it has finished.
 constexpr auto kStatementTimeout = std::chrono::hours(24);
-constexpr int kMaxAttemptCount = 100;
 
-Result<void> attempt_step(client::Connection& connection, const BackupStep& step) {
-  if (!step.statement.empty()) {
-    connection.set_timeout(kStatementTimeout);
-    TRY(connection.execute(step.statement));
-    return {};
-  }
+Result<void> copy_rows(client::Connection& connection, const BackupStep& step) {
   connection.set_timeout(kMaintenanceResponseTimeout);
-  // The header line keeps U+FEFF in the first value from being skipped as a byte order mark.
-  return connection.copy_from(fmt::format("COPY {} FROM STDIN (HEADER)", step.table_name),
-                              "header\n" + step.rows);
+  return client::commit_exactly_once(connection, [&] {
+    // The header line keeps U+FEFF in the first value from being skipped as a byte order mark.
+    return connection.copy_from(fmt::format("COPY {} FROM STDIN (HEADER)", step.table_name),
+                                "header\n" + step.rows);
+  });
+}
+
+// Returns whether a statement of a backup gets error when it has been applied before. The last
+// three codes are those of ADD PRIMARY KEY, ADD GENERATED and DROP SCHEMA.
+bool is_repetition_error(const Error& error) {
+  using enum ErrorCode;
+  constexpr std::array kCodes = {kDuplicateTable,         kDuplicateObject,
+                                 kDuplicateSchema,        kDuplicateColumn,
+                                 kInvalidTableDefinition, kObjectNotInPrerequisiteState,
+                                 kInvalidSchemaName};
+  return std::ranges::find(kCodes, error->code) != kCodes.end();
+}
+
+// Repeats an online build, which may have left its index absent, incomplete or complete.
+Result<void> repeat_index_build(client::Connection& connection, const BackupStep& step) {
+  const client::Rows indexes = TRY(connection.execute(
+      fmt::format("SELECT quote_ident(relname), indisvalid FROM pg_index JOIN pg_class "
+                  "ON pg_class.oid = indexrelid WHERE indrelid = {}::regclass",
+                  quote_literal(step.table_name))));
+  for (const client::Row& index : indexes) {
+    const auto is_created_by = [&](std::string_view command) {
+      return step.statement.starts_with(fmt::format("{} {} ", command, index.at(0)));
+    };
+    const std::string alteration = "ALTER TABLE " + step.table_name;
+    const bool is_constraint = is_created_by(alteration + " ADD CONSTRAINT");
+    if (!is_constraint && !is_created_by("CREATE INDEX") && !is_created_by("CREATE UNIQUE INDEX")) {
+      continue;
+    }
+    if (index.at(1) == "t") return {};
+    // CREATE INDEX finishes its incomplete index, but ADD CONSTRAINT does not.
+    if (is_constraint) TRY(connection.execute(alteration + " DROP CONSTRAINT " + index.at(0)));
+  }
+  Result<client::Rows> result = connection.execute(step.statement);
+  if (result) return {};
+  // The earlier commit has been decided since the query.
+  if (is_repetition_error(result.error())) result.error()->code = ErrorCode::kUnavailable;
+  return Failure(result.error());
+}
+
+// An online build is several transactions, so no transaction id gives its outcome. A statement of a
+// backup can be repeated instead: it is idempotent, or fails once it has been applied.
+Result<void> execute_statement(client::Connection& connection, const BackupStep& step) {
+  connection.set_timeout(kStatementTimeout);
+  bool is_in_doubt = false;
+  const auto attempt_statement = [&]() -> Result<void> {
+    if (is_in_doubt && step.stage == "indexes") return repeat_index_build(connection, step);
+    const Result<client::Rows> result = connection.execute(step.statement);
+    if (result || (is_in_doubt && is_repetition_error(result.error()))) return {};
+    return Failure(result.error());
+  };
+  return client::retry_transient_errors([&] {
+    Result<void> result = attempt_statement();
+    if (!result && result.error()->code == ErrorCode::kOutcomeUnknown) {
+      is_in_doubt = true;
+      result.error()->code = ErrorCode::kUnavailable;
+    }
+    return result;
+  });
 }
 
 Result<void> execute_step(client::Connection& connection, const BackupStep& step) {
-  for (int attempt_count = 1;; ++attempt_count) {
-    Result<void> result = attempt_step(connection, step);
-    if (result || result.error()->code != ErrorCode::kSerializationFailure ||
-        attempt_count == kMaxAttemptCount) {
-      return result;
-    }
-  }
+  return step.statement.empty() ? copy_rows(connection, step) : execute_statement(connection, step);
 }
 
 // Classes 08 and 57 report the state of the cluster, and not a fault of the statement.
@@ -58,7 +109,8 @@ class RestoreJob {
     for (const std::string& dsn : dsns) {
       connections_.push_back(TRY(open_maintenance_session(dsn)));
     }
-    const client::Rows steps = TRY(connections_.front().execute(
+    const client::Rows steps = TRY(client::execute_with_retries(
+        connections_.front(),
         "SELECT 1 FROM quorate_restore_script WHERE stage NOT IN ('locale', 'settings') LIMIT 1"));
     if (steps.empty()) return {};
     return make_error(
@@ -68,7 +120,9 @@ class RestoreJob {
 
   Result<void> check_role_names(const RestorePlan& plan) {
     const std::string superuser =
-        TRY(connections_.front().execute("SELECT quote_ident(current_user)")).at(0).at(0);
+        TRY(client::execute_with_retries(connections_.front(), "SELECT quote_ident(current_user)"))
+            .at(0)
+            .at(0);
     const auto stage = std::ranges::find(plan.stages, "roles", &RestoreStage::name);
     if (stage == plan.stages.end()) return {};
     for (BackupPosition position : stage->tasks.front()) {

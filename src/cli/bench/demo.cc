@@ -109,7 +109,7 @@ Result<void> run_demo(const DemoOptions& options) {
 
 Result<std::vector<std::string>> get_running_writer_dsns(
     const std::filesystem::path& data_directory) {
-  return quorate::get_running_writer_dsns(TRY(get_cluster_status(data_directory)));
+  return wait_for_writer_dsns([&] { return get_cluster_status(data_directory); });
 }
 
 }  // namespace quorate::bench

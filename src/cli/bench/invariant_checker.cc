@@ -8,9 +8,9 @@
 #include <array>
 
 #include "cli/bench/workload.h"
-#include "cli/client/connection.h"
 #include "cli/client/interrupt.h"
 #include "cli/client/parallel.h"
+#include "cli/client/retry.h"
 
 namespace quorate::bench {
 namespace {
@@ -36,8 +36,8 @@ class InvariantChecker {
     absl::btree_map<std::string, std::array<double, 2>> sums;
     for (const std::size_t side : {0, 1}) {
       for (const auto& query : side == 0 ? invariant.left_queries : invariant.right_queries) {
-        for (const client::Row& row :
-             TRY(connection_.execute(substitute_variables(query, variables)))) {
+        for (const client::Row& row : TRY(client::execute_with_retries(
+                 connection_, substitute_variables(query, variables)))) {
           sums[absl::StrJoin(row.begin(), row.end() - 1, ", ")][side] +=
               TRY(parse_number(row.back()));
         }
@@ -55,7 +55,7 @@ class InvariantChecker {
   Result<void> check_commit_counts(const Workload& workload, Ledger ledger,
                                    std::string_view location) {
     for (const auto& [name, query] : workload.commit_counts) {
-      const client::Rows rows = TRY(connection_.execute(query));
+      const client::Rows rows = TRY(client::execute_with_retries(connection_, query));
       const auto stored =
           rows.empty() ? 0 : static_cast<std::int64_t>(TRY(parse_number(rows[0][0])));
       const std::int64_t acknowledged = ledger.acknowledged_counts[name];
@@ -80,9 +80,9 @@ class InvariantChecker {
 Result<void> run_task(int task_index, const std::vector<std::string>& dsns,
                       const Workload& workload, const Ledger& ledger, CheckReport& report) {
   client::Connection connection =
-      TRY(client::Connection::open(dsns[task_index % dsns.size()], kQueryTimeout));
+      TRY(client::open_with_retries(dsns[task_index % dsns.size()], kQueryTimeout));
   // PostgreSQL accepts any setting whose name has a prefix.
-  TRY(connection.execute("SET quorate.read_consistency = 'strong'"));
+  TRY(client::execute_with_retries(connection, "SET quorate.read_consistency = 'strong'"));
   InvariantChecker checker(connection, report);
   const Variables variables = {.region_id = task_index,
                                .shipment_count = ledger.scale * kShipmentsPerScale};

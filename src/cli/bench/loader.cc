@@ -1,9 +1,9 @@
 #include "cli/bench/loader.h"
 
 #include "cli/bench/workload.h"
-#include "cli/client/connection.h"
 #include "cli/client/interrupt.h"
 #include "cli/client/parallel.h"
+#include "cli/client/retry.h"
 
 namespace quorate::bench {
 namespace {
@@ -11,25 +11,21 @@ namespace {
 constexpr auto kStatementTimeout = std::chrono::minutes(5);
 constexpr std::int64_t kBatchRowCount = 20'000;
 constexpr std::size_t kBatchBytes = 5'000'000;
-constexpr int kMaxTries = 100;
 
-// Neighbouring ranges can share a page, so their batches can conflict. A long load also outlasts a
-// short loss of the quorum.
+// Neighbouring ranges can share a page, so their batches can conflict.
 Result<void> copy_batch(client::Connection& connection, const TableData& table,
                         std::string_view batch) {
-  using enum ErrorCode;
-  bool is_in_doubt = false;
-  for (int try_count = 1;; ++try_count) {
-    TRY(client::check_for_interrupt());
-    auto result = connection.copy_from(fmt::format("COPY {} FROM STDIN", table.table_name), batch);
-    if (result) return {};
-    const ErrorCode code = result.error()->code;
-    if (code == kUniqueViolation && is_in_doubt) return {};
-    is_in_doubt |= code == kOutcomeUnknown;
-    const bool is_transient =
-        code == kSerializationFailure || code == kUnavailable || code == kOutcomeUnknown;
-    if (!is_transient || try_count == kMaxTries) return result;
-  }
+  TRY(client::check_for_interrupt());
+  return client::commit_exactly_once(connection, [&] {
+    return connection.copy_from(fmt::format("COPY {} FROM STDIN", table.table_name), batch);
+  });
+}
+
+Result<void> change_schema(client::Connection& connection, const std::string& statement) {
+  return client::commit_exactly_once(connection, [&]() -> Result<void> {
+    TRY(connection.execute(statement));
+    return {};
+  });
 }
 
 // Loads the range of table that belongs to connection connection_index of region.
@@ -58,15 +54,15 @@ Result<void> load_range(client::Connection& connection, const TableData& table, 
 Result<Ledger> load_database(const std::vector<std::string>& dsns, const LoadOptions& options) {
   const Workload workload = TRY(build_workload(options.features));
   client::Connection schema_connection =
-      TRY(client::Connection::open(dsns.front(), kStatementTimeout));
+      TRY(client::open_with_retries(dsns.front(), kStatementTimeout));
   for (const std::string& statement : workload.schema) {
-    TRY(schema_connection.execute(statement));
+    TRY(change_schema(schema_connection, statement));
   }
   const int task_count = options.region_count * options.connection_count;
   TRY(client::run_in_parallel(task_count, [&](int task_index) -> Result<void> {
     const int region = task_index / options.connection_count;
     client::Connection connection =
-        TRY(client::Connection::open(dsns[region % dsns.size()], kStatementTimeout));
+        TRY(client::open_with_retries(dsns[region % dsns.size()], kStatementTimeout));
     for (const TableData& table : workload.tables) {
       if (region == 0 || table.is_regional) {
         TRY(load_range(connection, table, region, task_index % options.connection_count, options));
@@ -75,7 +71,7 @@ Result<Ledger> load_database(const std::vector<std::string>& dsns, const LoadOpt
     return {};
   }));
   for (const std::string& statement : workload.constraints) {
-    TRY(schema_connection.execute(statement));
+    TRY(change_schema(schema_connection, statement));
   }
   return Ledger{
       .scale = options.scale, .region_count = options.region_count, .features = options.features};

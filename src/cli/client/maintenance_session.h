@@ -4,7 +4,7 @@
 #include <span>
 #include <string>
 
-#include "cli/client/connection.h"
+#include "cli/client/retry.h"
 
 namespace quorate {
 
@@ -14,7 +14,8 @@ inline constexpr auto kMaintenanceResponseTimeout = std::chrono::minutes(5);
 // Makes connection see every acknowledged commit, and its text output exact, whatever settings its
 // connection string, the environment or the database ask for.
 inline Result<void> apply_maintenance_settings(client::Connection& connection) {
-  TRY(connection.execute(
+  TRY(client::execute_with_retries(
+      connection,
       "SET quorate.read_consistency = strong; SET TimeZone = 'UTC'; SET extra_float_digits = 1;"
       "SET default_transaction_isolation = 'repeatable read'; SET statement_timeout = 0;"
       "SET default_transaction_read_only = off; SET IntervalStyle = postgres;"
@@ -25,7 +26,7 @@ inline Result<void> apply_maintenance_settings(client::Connection& connection) {
 
 inline Result<client::Connection> open_maintenance_session(const std::string& dsn) {
   constexpr auto kConnectTimeout = std::chrono::seconds(10);
-  client::Connection connection = TRY(client::Connection::open(dsn, kConnectTimeout));
+  client::Connection connection = TRY(client::open_with_retries(dsn, kConnectTimeout));
   connection.set_timeout(kMaintenanceResponseTimeout);
   TRY(apply_maintenance_settings(connection));
   return connection;
