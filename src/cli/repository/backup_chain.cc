@@ -32,6 +32,8 @@ Result<void> check_file_sizes(const Repository& repository, const Backup& backup
   return {};
 }
 
+}  // namespace
+
 Result<void> verify_block(const PageBlock& block, Snapshot& origins) {
   for (const CopiedPage& copied : TRY(block.decompress_value())) {
     Page page;
@@ -43,8 +45,6 @@ Result<void> verify_block(const PageBlock& block, Snapshot& origins) {
   }
   return {};
 }
-
-}  // namespace
 
 Result<BackupChain> load_backup_chain(const Repository& repository, const VolumeIdentity& volume,
                                       BackupNumber last) {

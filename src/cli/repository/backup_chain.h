@@ -37,6 +37,9 @@ struct VerifiedPageFile {
   Snapshot origins;
 };
 
+// Builds each page of block, and adds the entries that have written it to origins.
+Result<void> verify_block(const PageBlock& block, Snapshot& origins);
+
 // Reads a page file, and builds each of its pages.
 Result<VerifiedPageFile> verify_page_file(const Repository& repository, BackupNumber backup,
                                           const BackupStart& start, PageId first_page);

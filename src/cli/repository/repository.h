@@ -39,6 +39,7 @@ class Repository {
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   [[nodiscard]] std::filesystem::path get_state_path() const { return path_ / "state"; }
+  [[nodiscard]] std::filesystem::path get_history_path() const { return path_ / "backup-history"; }
   [[nodiscard]] std::filesystem::path get_log_file_path(std::uint64_t file_number) const;
   [[nodiscard]] std::filesystem::path get_backup_path(BackupNumber backup) const;
   [[nodiscard]] std::filesystem::path get_start_path(BackupNumber backup) const;

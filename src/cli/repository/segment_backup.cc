@@ -48,10 +48,10 @@ Result<ReadPagesReply> read_pages(BackupJob& job, ControlClient& client, PageId 
                     get_segment(first_page), kProgressTimeout.count(), cause);
 }
 
-Result<void> write_page_file(BackupJob& job, ControlClient& client, PageRange remaining,
-                             const std::stop_token& stop) {
+Result<PageFile> scan_pages(BackupJob& job, ControlClient& client, PageRange remaining,
+                            std::size_t max_scan_count, const std::stop_token& stop) {
   PageFile file{.backup_id = job.start.backup_id, .range = {.first = remaining.first}};
-  for (std::size_t byte_count = 0; byte_count < kFileBytes && file.blocks.size() < kScansPerFile &&
+  for (std::size_t byte_count = 0; byte_count < kFileBytes && file.blocks.size() < max_scan_count &&
                                    file.range.last != remaining.last;) {
     ReadPagesReply reply = TRY(read_pages(job, client, remaining.first, stop));
     job.scanned_bytes += reply.scanned_bytes;
@@ -60,9 +60,26 @@ Result<void> write_page_file(BackupJob& job, ControlClient& client, PageRange re
     file.range.last = reply.last_page;
     remaining.first = get_next_page(reply.last_page);
   }
-  const std::filesystem::path path =
-      job.repository.get_page_file_path(job.number, file.range.first);
-  return job.repository.write_file(job.lock, path, std::move(file));
+  return file;
+}
+
+Result<void> write_page_file(BackupJob& job, ControlClient& client, PageRange remaining,
+                             const std::stop_token& stop) {
+  // Each attempt is shorter, so that a writer that restarts repeatedly does not starve the backup.
+  for (std::size_t max_scan_count = kScansPerFile;;) {
+    const LogHeaders initial_headers = job.history.get_headers();
+    PageFile file = TRY(scan_pages(job, client, remaining, max_scan_count, stop));
+    Snapshot origins;
+    for (const PageBlock& block : file.blocks) {
+      TRY(verify_block(block, origins));
+    }
+    if (TRY(job.history.confirm_origins(origins, initial_headers, stop))) {
+      return job.repository.write_file(
+          job.lock, job.repository.get_page_file_path(job.number, remaining.first),
+          std::move(file));
+    }
+    max_scan_count = std::max<std::size_t>(file.blocks.size() / 2, 1);
+  }
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <stop_token>
 
 #include "cli/repository/backup_chain.h"
+#include "cli/repository/history_tracker.h"
 #include "cli/repository/source_scheduler.h"
 
 namespace quorate {
@@ -16,6 +17,7 @@ struct BackupJob {
   BackupStart start;
   Credentials credentials;
   SourceScheduler scheduler;
+  HistoryTracker history;
   // Doubles when a scan exceeds it, because all scans can share one slow link.
   std::atomic<Duration> scan_timeout{std::chrono::seconds(10)};
   std::atomic<std::uint64_t> scanned_bytes = 0;

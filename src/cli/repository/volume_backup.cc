@@ -37,12 +37,15 @@ class VolumeBackup {
     const Duration scan_interval = Duration(std::chrono::seconds(1)) *
                                    ReadPagesRequest::kScanBytes /
                                    (std::size_t{options_.node_mb_per_second} << 20U);
+    const auto [start, headers] = TRY(start_or_resume(number));
     BackupJob job{.repository = repository_,
                   .lock = lock_,
                   .number = number,
-                  .start = TRY(start_or_resume(number)),
+                  .start = start,
                   .credentials = TRY(load_control_credentials(client_.get_config())),
-                  .scheduler = SourceScheduler(scan_interval)};
+                  .scheduler = SourceScheduler(scan_interval),
+                  .history = HistoryTracker(repository_, lock_, start.backup_id, headers)};
+    TRY(job.history.store_headers());
     BackupManifest manifest = TRY(copy_pages(job));
 
     const UnixTime local_end_time = get_unix_time();
@@ -65,6 +68,7 @@ class VolumeBackup {
     state = TRY(wait_for_archive(manifest.consistent_time, manifest.required));
     TRY(check_for_gap(job.start, state));
     TRY(confirm_history(state));
+    if (!TRY(is_in_history(job.history.get_headers()))) return make_rollback_error();
     // If it is the cluster's time that is wrong, the pages can hold commits with later times that
     // the archive has never seen.
     if (!client_.is_clock_lead_confirmed()) {
@@ -82,7 +86,8 @@ class VolumeBackup {
   }
 
  private:
-  Result<BackupStart> start_or_resume(BackupNumber number) {
+  // Also returns the initial headers of the HistoryTracker.
+  Result<std::pair<BackupStart, LogHeaders>> start_or_resume(BackupNumber number) {
     // Also measures the lead of this machine's clock. If the archive were behind these entries, it
     // could be that of a cluster from which this one has diverged.
     const Snapshot chosen = get_indexes(TRY(wait_for_status({})).get_last_chosen());
@@ -103,14 +108,17 @@ class VolumeBackup {
     }
     if (interrupted && interrupted->since == start.since &&
         can_resume(*interrupted, start.archive)) {
-      progress_.print_line(fmt::format("resuming backup {}", number));
-      return interrupted;
+      const auto headers = HistoryTracker::load_headers(repository_, interrupted->backup_id);
+      if (headers && TRY(match_history(*headers)) == HistoryMatch::kSame) {
+        progress_.print_line(fmt::format("resuming backup {}", number));
+        return std::pair(*interrupted, *headers);
+      }
     }
     TRY(repository_.remove_backup(lock_, number));
     TRY(repository_.write_file(lock_, repository_.get_start_path(number), start));
     progress_.print_line(
         fmt::format("starting {} backup {}", start.since ? "incremental" : "full", number));
-    return start;
+    return std::pair(start, start.archive.last_headers);
   }
 
   Result<VolumeStatus> wait_for_status(const LogHeaders& entries) {
@@ -124,9 +132,12 @@ class VolumeBackup {
     return status;
   }
 
-  // Returns kOther if any log does, and kSame if all do.
   Result<HistoryMatch> match_history(const LogHeaders& entries) {
-    const VolumeStatus status = TRY(wait_for_status(entries));
+    return combine_matches(TRY(wait_for_status(entries)));
+  }
+
+  // Returns kOther if any log does, and kSame if all do.
+  static HistoryMatch combine_matches(const VolumeStatus& status) {
     HistoryMatch match = HistoryMatch::kSame;
     for (Slot slot = 0; slot < kSlotCount && match != HistoryMatch::kOther; ++slot) {
       if (status.get_match(slot) != HistoryMatch::kSame) match = status.get_match(slot);
@@ -134,15 +145,26 @@ class VolumeBackup {
     return match;
   }
 
-  // B6: the archiver can be another process, and follow a copy of this cluster.
-  Result<void> confirm_history(const ArchiveState& state) {
+  Result<bool> is_in_history(const LogHeaders& entries) {
     for (const auto deadline = Clock::now() + kArchiveTimeout; Clock::now() < deadline;
          client_.get_control().sleep_for(kPollInterval)) {
       TRY(check_for_stop(stop_));
-      const HistoryMatch match = TRY(match_history(state.last_headers));
-      if (match == HistoryMatch::kSame) return {};
+      const HistoryMatch match = TRY(match_history(entries));
+      if (match == HistoryMatch::kSame) return true;
       if (match == HistoryMatch::kOther) break;
     }
+    return false;
+  }
+
+  static Failure make_rollback_error() {
+    return make_error(
+        ErrorCode::kObjectNotInPrerequisiteState,
+        "the cluster has gone back to copies of its disks during the backup; use a new repository");
+  }
+
+  // B6: the archiver can be another process, and follow a copy of this cluster.
+  Result<void> confirm_history(const ArchiveState& state) {
+    if (TRY(is_in_history(state.last_headers))) return {};
     return make_error(
         ErrorCode::kObjectNotInPrerequisiteState,
         "the cluster lacks the last entries of the archive in {}, so one is of a copy "
@@ -175,7 +197,8 @@ class VolumeBackup {
     };
     Clock::time_point update_time = Clock::now();
     const auto monitor = [&](std::uint32_t finished_count) -> Result<void> {
-      const Result<void> update = update_sources(job.scheduler);
+      const Result<HistoryMatch> update = update_status(job);
+      if (update && *update == HistoryMatch::kOther) return make_rollback_error();
       if (update) update_time = Clock::now();
       const bool is_stalled = !update && Clock::now() - update_time > kStallReportDelay;
       progress_.print_line_if_due(fmt::format("{} of {} segments, {} MB scanned{}", finished_count,
@@ -198,12 +221,16 @@ class VolumeBackup {
     return manifest;
   }
 
-  Result<void> update_sources(SourceScheduler& scheduler) {
-    const VolumeStatus status = TRY(client_.query_status(std::nullopt));
+  // Returns whether the cluster still has the history of the copied pages.
+  Result<HistoryMatch> update_status(BackupJob& job) {
+    const LogHeaders headers = job.history.get_headers();
+    const VolumeStatus status = TRY(client_.query_status(std::nullopt, headers));
     std::vector<NodeConfig> nodes;
     std::ranges::transform(status.nodes, std::back_inserter(nodes), &DescribedNode::node);
-    scheduler.set_sources(status.nodes.front().description.membership, std::move(nodes));
-    return {};
+    job.scheduler.set_sources(status.nodes.front().description.membership, std::move(nodes));
+    const HistoryMatch match = combine_matches(status);
+    if (match == HistoryMatch::kSame) job.history.set_headers(status.get_last_chosen(headers));
+    return match;
   }
 
   // Waits until the archive is complete through time, and has reached entries.

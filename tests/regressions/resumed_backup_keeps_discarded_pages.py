@@ -2,8 +2,6 @@
 
 The archiver is paused from before the copy of the disks, so the archive lacks those commits and
 passes the comparison of histories. --control deletes the unfinished backup before the next one.
-
-Depends on timing.
 """
 import argparse
 import contextlib
