@@ -22,6 +22,10 @@ transaction id, and `pg_xact_status` resolves `08007`. A statement of a backup i
 online build is several transactions: each is idempotent or fails once applied. An incomplete index is finished
 or built again. A lost connection still ends the command.
 
+The first version repeated a connection after `57P03`, but a writer without a quorum closes its port. A refused
+connection is now repeated for 10 s, so a wrong port takes that long to fail. Under random pauses of 1.5 to 3 s, two of 13 runs
+of `RepositoryTest` cases failed, both when the test's own connection was refused. No repository command failed.
+
 ## Cost
 
 Two more round trips for each MiB, and the client repeats a conflicting `COPY` instead of the server. In single runs on a

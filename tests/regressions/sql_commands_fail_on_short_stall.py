@@ -1,4 +1,4 @@
-"""`bench load`, `bench check`, a logical backup and its restore fail if storage stalls for 2.5 s.
+"""`bench load`, `bench check`, a logical backup and its restore fail if storage stalls for 3 s.
 
 The commands that write are running when the stall begins, and those that read start during it.
 --control omits the stalls.
@@ -6,13 +6,20 @@ The commands that write are running when the stall begins, and those that read s
 import argparse
 import os
 import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from harness import BugFound, Cluster, run_reproduction, start_cluster, wait_until
 
-STALL_SECONDS = 2.5
+STALL_SECONDS = 3
+
+
+def run_command(cluster: Cluster, *arguments: Any) -> int:
+    """Returns the exit code."""
+    location = [] if "--dsn" in arguments else ["--data-dir", cluster.data_directory]
+    return subprocess.run([cluster.quorate, *map(str, [*arguments, *location])]).returncode
 
 
 def run_with_stall(
@@ -23,18 +30,18 @@ def run_with_stall(
     with ThreadPoolExecutor() as executor:
         if creates_tables:
             observer = cluster.open_connection()
-            command = executor.submit(cluster.run_cli, *arguments, check=False)
+            command = executor.submit(run_command, cluster, *arguments)
             wait_until(lambda: observer.execute("TABLE pg_tables").fetchall(), 30)
         for process_id in process_ids:
             os.kill(process_id, signal.SIGSTOP)
-        time.sleep(STALL_SECONDS / 2)
+        time.sleep(STALL_SECONDS - 1)
         if not creates_tables:
-            command = executor.submit(cluster.run_cli, *arguments, check=False)
-        time.sleep(STALL_SECONDS / 2)
+            command = executor.submit(run_command, cluster, *arguments)
+        time.sleep(1)
         for process_id in process_ids:
             os.kill(process_id, signal.SIGCONT)
-    if command.result().returncode != 0:
-        raise BugFound(f"expected exit code 0 of {arguments}, got {command.result().stdout!r}")
+    if command.result() != 0:
+        raise BugFound(f"expected exit code 0 of {arguments}, got {command.result()}")
 
 
 def reproduce_bug(options: argparse.Namespace) -> None:
@@ -46,7 +53,8 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         run_with_stall(options, source, "backup", "--output", backup_file, creates_tables=False)
     with start_cluster(options, "--writers", 2, name="target", port_offset=100) as target:
         run_with_stall(options, target, "restore", "--input", backup_file, creates_tables=True)
-        run_with_stall(options, target, "bench", "check", *ledger, creates_tables=False)
+        check = ["bench", "check", "--dsn", target.dsns[0], *ledger]
+        run_with_stall(options, target, *check, creates_tables=False)
 
 
 run_reproduction(reproduce_bug)

@@ -107,7 +107,8 @@ class RestoreJob {
 
   Result<void> connect(const std::vector<std::string>& dsns) {
     for (const std::string& dsn : dsns) {
-      connections_.push_back(TRY(open_maintenance_session(dsn)));
+      connections_.push_back(
+          TRY(client::retry_refused_connection([&] { return open_maintenance_session(dsn); })));
     }
     const client::Rows steps = TRY(client::execute_with_retries(
         connections_.front(),

@@ -67,8 +67,6 @@ Result<Connection> Connection::open(const std::string& dsn, Clock::duration time
 Result<void> Connection::complete_handshake() {
   TRY(require_success(PQstatus(handle_.get()) != CONNECTION_BAD));
   PQsetNoticeProcessor(handle_.get(), [](void* /*context*/, const char* /*message*/) {}, nullptr);
-  // Adds the SQLSTATE to the message of a refused connection.
-  PQsetErrorVerbosity(handle_.get(), PQERRORS_VERBOSE);
   for (auto status = PGRES_POLLING_WRITING; status != PGRES_POLLING_OK;) {
     TRY(require_success(status != PGRES_POLLING_FAILED));
     // Each step can replace the socket, to try another address.
@@ -79,7 +77,6 @@ Result<void> Connection::complete_handshake() {
     // TLS and SCRAM take several milliseconds of CPU time.
     waiter_->run_computation([&] { status = PQconnectPoll(handle_.get()); });
   }
-  PQsetErrorVerbosity(handle_.get(), PQERRORS_DEFAULT);
   return require_success(PQsetnonblocking(handle_.get(), 1) == 0);
 }
 

@@ -26,7 +26,7 @@ inline Result<void> apply_maintenance_settings(client::Connection& connection) {
 
 inline Result<client::Connection> open_maintenance_session(const std::string& dsn) {
   constexpr auto kConnectTimeout = std::chrono::seconds(10);
-  client::Connection connection = TRY(client::open_with_retries(dsn, kConnectTimeout));
+  client::Connection connection = TRY(client::Connection::open(dsn, kConnectTimeout));
   connection.set_timeout(kMaintenanceResponseTimeout);
   TRY(apply_maintenance_settings(connection));
   return connection;
@@ -35,10 +35,12 @@ inline Result<client::Connection> open_maintenance_session(const std::string& ds
 // Returns a session of the first writer that accepts one, or the last error. dsns must not be
 // empty.
 inline Result<client::Connection> open_any_maintenance_session(std::span<const std::string> dsns) {
-  for (const std::string& dsn : dsns.first(dsns.size() - 1)) {
-    if (Result<client::Connection> connection = open_maintenance_session(dsn)) return connection;
-  }
-  return open_maintenance_session(dsns.back());
+  return client::retry_refused_connection([&] {
+    for (const std::string& dsn : dsns.first(dsns.size() - 1)) {
+      if (Result<client::Connection> connection = open_maintenance_session(dsn)) return connection;
+    }
+    return open_maintenance_session(dsns.back());
+  });
 }
 
 }  // namespace quorate

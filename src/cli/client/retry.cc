@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <system_error>
 #include <thread>
 
 #include "cli/client/interrupt.h"
@@ -58,15 +59,21 @@ Result<Rows> execute_with_retries(Connection& connection, const std::string& sql
   return retry_until_timeout(kRetryTimeout, [&] { return connection.execute(sql); });
 }
 
-Result<Connection> open_with_retries(const std::string& dsn, Clock::duration timeout) {
+Result<Connection> retry_refused_connection(
+    absl::FunctionRef<Result<Connection>()> open_connection) {
+  // libpq reports errno only in its message.
+  const std::string refusal = std::make_error_code(std::errc::connection_refused).message();
   return retry_until_timeout(kConnectRetryTimeout, [&] {
-    Result<Connection> connection = Connection::open(dsn, timeout);
-    // libpq gives the SQLSTATE of a refused connection only in its message.
-    if (!connection && connection.error()->message.find(":  57P03: ") != std::string::npos) {
+    Result<Connection> connection = open_connection();
+    if (!connection && connection.error()->message.find(refusal) != std::string::npos) {
       connection.error()->code = ErrorCode::kUnavailable;
     }
     return connection;
   });
+}
+
+Result<Connection> open_with_retries(const std::string& dsn, Clock::duration timeout) {
+  return retry_refused_connection([&] { return Connection::open(dsn, timeout); });
 }
 
 Result<void> commit_exactly_once(Connection& connection, Attempt attempt) {

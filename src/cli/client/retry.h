@@ -17,7 +17,9 @@ Result<void> retry_transient_errors(Attempt attempt);
 // The same for a query outside a transaction block.
 Result<Rows> execute_with_retries(Connection& connection, const std::string& sql);
 
-// Like Connection::open, but waits up to 10 s for a writer that refuses connections with 57P03.
+// A writer closes its port while it has no quorum. These repeat a refused connection for 10 s.
+Result<Connection> retry_refused_connection(
+    absl::FunctionRef<Result<Connection>()> open_connection);
 Result<Connection> open_with_retries(const std::string& dsn, Clock::duration timeout);
 
 // Runs attempt in a transaction block, with retry_transient_errors. After 08007, it repeats the
