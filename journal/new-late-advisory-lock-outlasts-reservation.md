@@ -23,8 +23,8 @@ lost. Its next statement reserves the pages, and moves to a current snapshot
 [as `SKIP LOCKED` does](new-later-skip-locked-fails.md). A `SERIALIZABLE`, large or schema-changing transaction cannot move.
 
 Moving after every advisory lock was rejected, because each move checks all earlier reads. Taking the loser's locks before the
-retry's snapshot was rejected and not built: a transaction that is no retry would hold locks that it never
-requested, and could deadlock.
+retry's snapshot was rejected at first: a transaction that is no retry would hold locks that it never
+requested, and could deadlock. A [later fix](new-fixed-snapshot-loses-to-lock-holder.md) does so within limits.
 
 ## Cost
 

@@ -20,7 +20,8 @@ After a retry has lost in that way, the next one keeps its reservation. So the r
 
 ## Cost
 
-One more attempt. Neither method helps if the lock's holder changes the row and the snapshot cannot move.
+One more attempt. Neither method helps if the lock's holder changes the row and the snapshot cannot move. Such a retry
+[takes the lock first](new-fixed-snapshot-loses-to-lock-holder.md).
 
 ## Test
 

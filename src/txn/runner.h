@@ -58,7 +58,6 @@ class Runner final : public TransactionRunner {
   static constexpr Priority kPrecedence = Duration(std::chrono::hours(24)).count() * kSlotCount;
   static constexpr Duration kOneShotWaitTimeout = std::chrono::seconds(10);
   static constexpr Duration kInteractiveWaitTimeout = std::chrono::seconds(1);
-  static constexpr Duration kRetryWindow = std::chrono::seconds(1);
 
   static bool consumes_queue(const WriteSet& write_set);
 

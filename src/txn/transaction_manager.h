@@ -14,6 +14,9 @@
 
 namespace quorate {
 
+// A transaction that begins within this time after an interactive loser may be its retry.
+inline constexpr std::chrono::seconds kRetryWindow{1};
+
 struct TransactionOptions {
   bool is_serializable = false;
   // See Transaction::begin_statement.

@@ -9,6 +9,7 @@
 
 #include "sql/catalog/row_lock.h"
 #include "sql/catalog/schema.h"
+#include "sql/context/retry_lock.h"
 #include "txn/lock_manager.h"
 
 namespace quorate {
@@ -55,7 +56,11 @@ class SessionLocks {
     return std::ranges::any_of(locks_,
                                [](const auto& entry) { return entry.second.session_count > 0; });
   }
-  [[nodiscard]] bool is_unused() const { return locks_.empty() && !loss_; }
+  [[nodiscard]] bool is_unused() const { return locks_.empty() && !loss_ && retry_lock_.is_unused(); }
+
+  // Call before the first snapshot of an interactive transaction that may be a retry.
+  Result<void> acquire_retry_lock();
+  [[nodiscard]] RetryLock& get_retry_lock() { return retry_lock_; }
 
   // Call after interrupting the session's runners.
   void wake_waiter() { poll_timer_.end_sleep(); }
@@ -65,8 +70,6 @@ class SessionLocks {
   Result<void> validate_locks();
 
  private:
-  using LockKey = std::pair<LockName, LockMode>;
-
   struct HeldLock {
     LockRequest request;
     std::uint64_t session_count = 0;
@@ -88,6 +91,7 @@ class SessionLocks {
   LockManager& manager_;
   LockOwner owner_;
   PollTimer poll_timer_;
+  RetryLock retry_lock_;
   std::map<LockKey, HeldLock> locks_;
   // In the order of acquisition.
   std::vector<LockKey> transaction_locks_;

@@ -15,7 +15,6 @@ using std::chrono_literals::operator""ms;
 
 // Enough for a COMMIT that follows its TRUNCATE at once.
 constexpr Duration kTruncationTimeout = 100ms;
-constexpr Duration kRetryWindow = 1000ms;
 // A timeout is twice the duration of the last execution, plus the slack.
 constexpr Duration kTimeoutSlack = 500ms;
 // No snapshot lasts longer.

@@ -63,6 +63,9 @@ Result<void> TransactionController::acquire_snapshot() {
 
 Result<void> TransactionController::take_snapshot(bool is_strong) {
   TRY(context_.settings.check_interactive_modes());
+  if (SessionLocks* locks = context_.find_locks(); locks != nullptr && !state_.is_single_query && !state_.execution.snapshot_catalog) {
+    TRY(locks->acquire_retry_lock());
+  }
   TRY(context_.freezer.freeze_for_retry());
   TransactionOptions options = get_options();
   options.is_strong |= is_strong;
@@ -159,6 +162,7 @@ void TransactionController::record_statement(std::uint64_t fingerprint) {
                                        state_.execution.has_writing_statement)) {
     context_.runner->discard_retry_state();
     context_.freezer.withdraw_retry_freeze();
+    if (SessionLocks* locks = context_.find_locks()) locks->get_retry_lock().release_request();
   }
 }
 
@@ -583,6 +587,9 @@ void TransactionController::discard_transaction() {
 
 void TransactionController::end_transaction(bool is_committed) {
   discard_transaction();
+  if (SessionLocks* locks = context_.find_locks(); locks != nullptr && state_.may_be_retry) {
+    locks->get_retry_lock().record_outcome(state_.has_lost);
+  }
   context_.release_transaction_locks();
   context_.freezer.end_transaction();
   portals_.end_transaction(is_committed);
