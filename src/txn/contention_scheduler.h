@@ -40,6 +40,7 @@ class ContentionScheduler {
     // Returns whether other writers are probably waiting for this turn to end.
     [[nodiscard]] bool is_contended() const { return is_contended_; }
     [[nodiscard]] bool has_timed_out() const { return state_ == State::kTimedOut; }
+    [[nodiscard]] bool has_expired() const { return state_ == State::kExpired; }
     [[nodiscard]] bool has_exclusive_turn() const {
       return kind_ == TurnKind::kExclusive && state_ == State::kGranted;
     }

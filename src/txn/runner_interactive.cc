@@ -121,6 +121,10 @@ void Runner::record_loss(Transaction& transaction) {
   RetryState retry_state = take_current_state();
   auto& rows = dynamic_cast<RowTransaction&>(transaction);
   record_duration(rows, retry_state);
+  // The statements after the failed one have not run, so doubling an expired turn may not suffice.
+  if (retry_state.ticket && retry_state.ticket->has_expired()) {
+    retry_state.duration = std::max(retry_state.duration, kMaxIdleDuration);
+  }
   rows.mark_validated_reads();
   record_outdated_reads(rows, std::move(retry_state));
 }

@@ -58,6 +58,25 @@ TEST_F(BlockedRetryTest, TurnOutlastsThePageFetchesOfItsCommit) {
   });
 }
 
+TEST_F(BlockedRetryTest, TurnAfterAFailedStatementCoversTheLaterStatements) {
+  const TreeId table = get_tree(0);
+  run_script([&](TransactionRunner& runner) -> Result<void> {
+    // The third attempt has a turn, which expires before the rival commits.
+    for (int loss_count = 0; loss_count < 3; ++loss_count) {
+      const std::unique_ptr<Transaction> loser = TRY(runner.begin({.requires_current_data = true}));
+      TRY(make_increment(table)(*loser));
+      TRY(create_runner()->run_one_shot({}, make_increment(table)));
+      runner.record_loss(*loser);
+      runner.release_turn();
+    }
+    std::unique_ptr<Transaction> retry = TRY(runner.begin({.requires_current_data = true}));
+    TRY(make_increment(table)(*retry));
+    start(kWriterA, plan_one_shot(make_increment(table)));
+    sleep_fiber(500ms);
+    return runner.commit(std::move(retry));
+  });
+}
+
 TEST_F(BlockedRetryTest, NestedTransactionPassesTheWaitersOfItsParent) {
   const TreeId counter = get_tree(0);
   const TreeId queue = get_tree(1);
