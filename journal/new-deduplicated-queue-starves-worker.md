@@ -27,4 +27,4 @@ the same producer, which stays in the queue.
 ## Test
 
 `tests/regressions/deduplicated_queue_starves_worker.py` and `SkipLockedTest.DeletedJobProtectsASearchOfAnotherTable`.
-`tests/known_issues/do_nothing_passes_deleted_job.py` shows what remains.
+The wrong answer was [fixed later](new-do-nothing-passes-deleted-job.md).

@@ -58,6 +58,18 @@ Result<void> set_shared_lock_marker(Transaction& transaction, TreeReader& view,
   return transaction.write_derived(marker.tree, marker.key, "");
 }
 
+TreeKey locate_duplicate_marker(TreeId tree, std::string_view key) {
+  TreeKey marker = locate_marker(tree, key);
+  marker.key.push_back('\0');
+  return marker;
+}
+
+Result<void> change_duplicate_marker(Transaction& transaction, TreeId tree, std::string_view key,
+                                     std::uint64_t unique_number) {
+  const TreeKey marker = locate_duplicate_marker(tree, key);
+  return transaction.write_derived(marker.tree, marker.key, encode(unique_number));
+}
+
 Result<void> erase_key_markers(Transaction& transaction, TreeId tree) {
   for (std::uint64_t index = 0; index < kTreesPerGroup; ++index) {
     const TreeId marker_tree = get_marker_tree(tree, index);

@@ -31,6 +31,12 @@ Result<bool> has_key_marker_changed(TreeReader& view, TreeReader& later_view,
 Result<void> set_shared_lock_marker(Transaction& transaction, TreeReader& view,
                                     const TreeKey& marker);
 
+// Changes if such an insertion finds the row at key while a session has a named lock on that row.
+// The rows of one tree share these markers by a hash.
+[[nodiscard]] TreeKey locate_duplicate_marker(TreeId tree, std::string_view key);
+Result<void> change_duplicate_marker(Transaction& transaction, TreeId tree, std::string_view key,
+                                     std::uint64_t unique_number);
+
 // Erases the markers of a tree that has been dropped.
 Result<void> erase_key_markers(Transaction& transaction, TreeId tree);
 

@@ -59,6 +59,7 @@ PageTransaction::PageTransaction(TransactionServices& services, ClientFiber& fib
                                  const TransactionOptions& options, Visibility visibility,
                                  OpenSnapshot start)
     : writer_(services.writer),
+      scheduler_(services.scheduler),
       fiber_(fiber),
       maintenance_(services.maintenance),
       row_watches_(services.row_watches),
@@ -228,13 +229,17 @@ Result<void> PageTransaction::write_derived(TreeId tree, std::string_view key,
   return {};
 }
 
-Result<void> PageTransaction::record_shared_lock(TreeId tree, std::uint32_t relation_id,
-                                                 std::optional<std::string_view> key) {
+Result<bool> PageTransaction::has_named_lock(std::uint32_t relation_id, std::string_view key) {
   // A validation of these leaves would lose to the requests for all other names.
   const auto confirm_leaf = [&](TreeId lock_tree, const PageHandle& leaf) {
     freshness_.record_read({lock_tree, leaf.id, leaf.version, leaf.image->get_right_sibling()});
   };
-  if (key && TRY(has_lock_request(view_, make_row_lock_name(relation_id, *key), confirm_leaf))) {
+  return has_lock_request(view_, make_row_lock_name(relation_id, key), confirm_leaf);
+}
+
+Result<void> PageTransaction::record_shared_lock(TreeId tree, std::uint32_t relation_id,
+                                                 std::optional<std::string_view> key) {
+  if (key && TRY(has_named_lock(relation_id, *key))) {
     TRY(log_shared_lock(tree, *key));
   }
   return set_shared_lock_marker(*this, view_, locate_shared_lock_marker(tree));
@@ -243,6 +248,12 @@ Result<void> PageTransaction::record_shared_lock(TreeId tree, std::uint32_t rela
 Result<void> PageTransaction::record_key_conflict(TreeId tree) {
   if (has_allocated(tree)) return {};
   return set_shared_lock_marker(*this, *this, locate_key_conflict_marker(tree));
+}
+
+Result<void> PageTransaction::record_duplicate_row(TreeId tree, std::uint32_t relation_id,
+                                                   std::string_view key) {
+  if (has_allocated(tree) || !TRY(has_named_lock(relation_id, key))) return {};
+  return change_duplicate_marker(*this, tree, key, scheduler_.make_priority());
 }
 
 Result<void> PageTransaction::log_shared_lock(TreeId tree, std::string_view key) {

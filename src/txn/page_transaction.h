@@ -86,6 +86,8 @@ class PageTransaction final : public Transaction, private PageSource {
   Result<void> record_shared_lock(TreeId tree, std::uint32_t relation_id,
                                   std::optional<std::string_view> key) override;
   Result<void> record_key_conflict(TreeId tree) override;
+  Result<void> record_duplicate_row(TreeId tree, std::uint32_t relation_id,
+                                    std::string_view key) override;
   void enforce_leaf_conflicts() override { rebaser_.reset(); }
   Result<TreeId> create_tree() override;
   Result<void> verify_tree(TreeId tree) override;
@@ -221,6 +223,7 @@ class PageTransaction final : public Transaction, private PageSource {
   Result<void> begin_read(TreeId tree, ReadMode mode,
                           std::optional<std::string_view> key = std::nullopt);
   Result<void> apply_deferred_entries();
+  Result<bool> has_named_lock(std::uint32_t relation_id, std::string_view key);
   Result<void> finish_write();
   void finish_rollback();
   void observe_leaf(TreeId tree, const PageHandle& leaf, ReadMode mode);
@@ -232,6 +235,7 @@ class PageTransaction final : public Transaction, private PageSource {
   void add_to_write_set(TreeId tree, const PageHandle& page);
 
   Writer& writer_;
+  ContentionScheduler& scheduler_;
   ClientFiber& fiber_;
   MaintenanceQueue& maintenance_;
   RowWatchRegistry& row_watches_;

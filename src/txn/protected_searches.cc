@@ -109,7 +109,8 @@ class LockRivalCheck {
   }
 
  private:
-  // Returns kNone unless write, to a unique index, belongs to a row with a named lock.
+  // Returns kNone unless write, to a unique index, belongs to a row with a named lock that no
+  // insertion has found.
   Result<TreeId> find_table_of_claim(const RowBuffer::Write& write) {
     TreeKey row{transaction_.get_table_tree(write.tree), std::string(write.key)};
     if (row.tree != write.tree) {
@@ -119,7 +120,16 @@ class LockRivalCheck {
       // No rival can find an uncommitted key, or one with a NULL, which has no value.
       if (row.key.empty()) return row.tree;
     }
-    return transaction_.is_key_isolated(row) ? row.tree : TreeId::kNone;
+    return transaction_.is_key_isolated(row) && !TRY(has_duplicate(row)) ? row.tree : TreeId::kNone;
+  }
+
+  Result<bool> has_duplicate(const TreeKey& row) {
+    const TreeKey marker = locate_duplicate_marker(row.tree, row.key);
+    ReadView& view = transaction_.get_pages().get_view();
+    // The vote then detects a change that this writer has yet to apply.
+    TRY(target_.get(marker.tree, marker.key, mode_));
+    return TRY(has_key_marker_changed(view, target_.get_view(), marker)) ||
+           services_.marker_notices.has_changed_since(marker, view.get_snapshot());
   }
 
   bool ignores_leaf_change(const KeyRead& lock) {
@@ -177,7 +187,8 @@ Result<std::vector<const KeyRead*>> list_protected_searches(TransactionServices&
         TRY(check.may_have_rival_of_insertion(read))) {
       passed_trees[read.tree] = true;
     }
-    // A deleted job does not protect its own queue, or a steady producer would starve its worker.
+    // Without a duplicate, a deleted job does not protect its own queue, or a steady producer would
+    // starve its worker.
     const auto precedes_read = [&](const auto& erase) {
       return erase.second < read.write_count &&
              !searched_trees.contains({read.statement_number, erase.first});

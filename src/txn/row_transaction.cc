@@ -206,6 +206,10 @@ Result<void> RowTransaction::set_key_conflict_markers() {
 
 Result<void> RowTransaction::finish_execution() {
   TRY(set_key_conflict_markers());
+  duplicate_rows_ = TRY(select_named_rows(services_.writer, fiber_, std::move(duplicate_rows_)));
+  for (const SharedRowLock& row : duplicate_rows_) {
+    TRY(change_duplicate_marker(*this, row.tree, row.key, services_.scheduler.make_priority()));
+  }
   TRY(enforce_limits());
   reads_.end_read();
   if (!is_buffering_ && !savepoints_.empty()) TRY(pages_->release_all_savepoints());
@@ -440,6 +444,18 @@ Result<void> RowTransaction::record_shared_lock(TreeId tree, std::uint32_t relat
   const TreeKey marker = locate_shared_lock_marker(tree);
   if (is_buffering_ && writes_.find_write(marker.tree, marker.key) != nullptr) return {};
   return set_shared_lock_marker(*this, pages_->get_view(), marker);
+}
+
+Result<void> RowTransaction::record_duplicate_row(TreeId tree, std::uint32_t relation_id,
+                                                  std::string_view key) {
+  if (!is_buffering_ && duplicate_rows_.size() >= services_.limits.max_logged_read_count) {
+    reads_.end_read();
+    return pages_->record_duplicate_row(tree, relation_id, key);
+  }
+  if (!is_buffering_ || writes_.find_write(tree, key) == nullptr) {
+    duplicate_rows_.push_back({tree, relation_id, std::string(key)});
+  }
+  return {};
 }
 
 Result<void> RowTransaction::log_shared_locks(PageTransaction& target) const {

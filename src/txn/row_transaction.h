@@ -80,6 +80,8 @@ class RowTransaction final : public Transaction {
     key_conflict_trees_.insert(tree);
     return {};
   }
+  Result<void> record_duplicate_row(TreeId tree, std::uint32_t relation_id,
+                                    std::string_view key) override;
   void register_index_tree(TreeId index_tree, TreeId table_tree) override {
     table_trees_[index_tree] = table_tree;
   }
@@ -235,6 +237,7 @@ class RowTransaction final : public Transaction {
   std::vector<SharedRowLock> shared_locks_;
   // A rollback keeps these, because the client has seen the conflict.
   std::set<TreeId> key_conflict_trees_;
+  std::vector<SharedRowLock> duplicate_rows_;
 };
 
 }  // namespace quorate

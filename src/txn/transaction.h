@@ -155,6 +155,9 @@ class Transaction {
   // Call if an insertion has found its key in the unique index tree. See
   // locate_key_conflict_marker.
   virtual Result<void> record_key_conflict(TreeId tree) = 0;
+  // Call after record_key_conflict, with the row that has the key. See locate_duplicate_marker.
+  virtual Result<void> record_duplicate_row(TreeId tree, std::uint32_t relation_id,
+                                            std::string_view key) = 0;
   // Validates the leaf of key, and watches its row from that version on. Returns null if there is
   // no row or the transaction is interactive. The result is valid only if the transaction commits.
   virtual Result<std::shared_ptr<const RowWatch>> watch_row(TreeId /*tree*/,

@@ -50,15 +50,17 @@ Result<bool> SessionLocks::acquire_advisory_lock(const LockName& name, LockMode 
   const LockKey key(name, mode);
   const bool is_new = !locks_.contains(key);
   const ExecutionState& execution = context_.transaction_state.execution;
-  const bool has_fixed_snapshot = execution.has_writing_statement || (execution.has_read_tables && context_.settings.get_isolation() != IsolationLevel::kReadCommitted);
+  const bool has_fixed_snapshot = execution.has_writing_statement ||
+                                  (execution.has_read_tables && context_.settings.get_isolation() !=
+                                                                    IsolationLevel::kReadCommitted);
   // The holder may be waiting for the pages of this retry, whose next snapshot reserves them again.
   if (is_new && !is_conditional && !has_fixed_snapshot) context_.runner->release_turn();
   // A fixed snapshot cannot always move, so it gives up its pages only if it has to wait.
   const auto postpone_turn = [&] {
     if (context_.is_one_shot() || context_.transaction == nullptr) return;
     if (has_fixed_snapshot && locks_.empty() && context_.transaction_state.may_be_retry) {
- retry_lock_.record_wait(key);
-}
+      retry_lock_.record_wait(key);
+    }
     context_.transaction_state.execution.has_postponed_turn |=
         context_.runner->postpone_turn(*context_.transaction);
   };
@@ -88,7 +90,9 @@ Result<bool> SessionLocks::acquire_advisory_lock(const LockName& name, LockMode 
 
 Result<void> SessionLocks::acquire_retry_lock() {
   if (!locks_.empty()) return {};
-  return retry_lock_.acquire_request(*context_.independent_runner, owner_, {.lock_timeout = context_.settings.get_values().lock_timeout, .poll_timer = &poll_timer_});
+  return retry_lock_.acquire_request(
+      *context_.independent_runner, owner_,
+      {.lock_timeout = context_.settings.get_values().lock_timeout, .poll_timer = &poll_timer_});
 }
 
 bool SessionLocks::release_session_lock(const LockName& name, LockMode mode) {
@@ -182,9 +186,9 @@ Result<SessionLocks::HeldLock*> SessionLocks::acquire_lock(const LockKey& key,
   if (const std::optional<LockRequest> granted_request = retry_lock_.take_request(key)) {
     request = *granted_request;
   } else {
-  Result<bool> is_granted = manager_.acquire_lock(*context_.independent_runner, request, options);
-  if (!is_granted) TRY(validate_locks());
-  if (!TRY(std::move(is_granted))) return nullptr;
+    Result<bool> is_granted = manager_.acquire_lock(*context_.independent_runner, request, options);
+    if (!is_granted) TRY(validate_locks());
+    if (!TRY(std::move(is_granted))) return nullptr;
   }
   owner_ = request.owner;
   last_available_time_ = context_.shared.loop.get_time();

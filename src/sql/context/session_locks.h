@@ -56,7 +56,9 @@ class SessionLocks {
     return std::ranges::any_of(locks_,
                                [](const auto& entry) { return entry.second.session_count > 0; });
   }
-  [[nodiscard]] bool is_unused() const { return locks_.empty() && !loss_ && retry_lock_.is_unused(); }
+  [[nodiscard]] bool is_unused() const {
+    return locks_.empty() && !loss_ && retry_lock_.is_unused();
+  }
 
   // Call before the first snapshot of an interactive transaction that may be a retry.
   Result<void> acquire_retry_lock();

@@ -105,7 +105,10 @@ class UpsertOperator final : public Operator {
       // A deferred change takes the old key away from its row.
       if (!old_row || is_row_changed(get_frame(), table_, old_row->key)) continue;
       if (clause_.updated_row) return update_row(*old_row, *clause_.updated_row);
+      const std::string row_key(old_row->key);
       TRY(get_frame().context->transaction->record_key_conflict(arbiter->tree));
+      TRY(get_frame().context->transaction->record_duplicate_row(table_.get_clustered_index().tree,
+                                                                 table_.id, row_key));
       return false;
     }
     return queue_.write_row(Kind::kInsert, {}, row);

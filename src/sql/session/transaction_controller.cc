@@ -63,7 +63,8 @@ Result<void> TransactionController::acquire_snapshot() {
 
 Result<void> TransactionController::take_snapshot(bool is_strong) {
   TRY(context_.settings.check_interactive_modes());
-  if (SessionLocks* locks = context_.find_locks(); locks != nullptr && !state_.is_single_query && !state_.execution.snapshot_catalog) {
+  if (SessionLocks* locks = context_.find_locks();
+      locks != nullptr && !state_.is_single_query && !state_.execution.snapshot_catalog) {
     TRY(locks->acquire_retry_lock());
   }
   TRY(context_.freezer.freeze_for_retry());

@@ -313,6 +313,7 @@ Result<void> TableWriter::insert_encoded_row(StatementContext& context,
     return {};
   }
   TRY(context.transaction->record_key_conflict(index.tree));
+  TRY(transaction.record_duplicate_row(index.tree, table_->id, row_key_));
   return make_unique_violation(context, *table_, index,
                                TRY(get_encoder(index).describe_key(context, row)));
 }
@@ -328,6 +329,11 @@ Result<void> TableWriter::add_to_index(StatementContext& context, const IndexSch
     return {};
   }
   TRY(context.transaction->record_key_conflict(index.tree));
+  if (const auto row_key =
+          TRY(context.transaction->get(index.tree, index_key_, ReadMode::kSnapshot))) {
+    TRY(context.transaction->record_duplicate_row(table_->get_clustered_index().tree, table_->id,
+                                                  std::string(*row_key)));
+  }
   return make_unique_violation(context, *table_, index,
                                TRY(get_encoder(index).describe_key(context, row)));
 }

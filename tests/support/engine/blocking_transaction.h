@@ -119,6 +119,10 @@ class BlockingTransaction final : public Transaction {
                         const std::vector<TreeRange>& ranges) override {
     target_.set_child_ranges(tree, key, ranges);
   }
+  Result<void> record_duplicate_row(TreeId tree, std::uint32_t relation_id,
+                                    std::string_view key) override {
+    return caller_.run_call([&] { return target_.record_duplicate_row(tree, relation_id, key); });
+  }
   Result<void> record_key_conflict(TreeId tree) override {
     return caller_.run_call([&] { return target_.record_key_conflict(tree); });
   }
