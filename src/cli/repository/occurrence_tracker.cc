@@ -86,7 +86,11 @@ bool OccurrenceTracker::has_time_stepped_back(const ArchivedEntry& commit) const
   const EntryTimes& times = commit.times;
   // Over the archiver's clock.
   const UnixTime min_previous_lead = last_commit_.commit_time - last_commit_.write_time;
-  const UnixTime max_lead = std::max<UnixTime>(times.commit_time - times.previous_complete_time, 0);
+  // The complete time does not follow a step back of that clock.
+  const UnixTime archiver_time = is_write_time_behind(last_commit_) && is_write_time_behind(times)
+                                     ? times.write_time
+                                     : times.previous_complete_time;
+  const UnixTime max_lead = std::max<UnixTime>(times.commit_time - archiver_time, 0);
   const UnixTime common_step = std::min(last_commit_.commit_time - times.commit_time,
                                         last_commit_.write_time - times.write_time);
   return std::max(min_previous_lead - max_lead, common_step) > kMaxClockSkew.count();

@@ -96,6 +96,21 @@ TEST_F(ClockStepTest, StepOfTheArchiversClockAddsNoLaterCommit) {
   EXPECT_EQ(describe_restore(125 * kSecond), "backups 1-1, entries 10 0 0");
 }
 
+TEST_F(ClockStepTest, StepBackOfTheArchiversClockIsNoOccurrence) {
+  archive_commits(101, 110);
+  // The complete time stays at 110 until the archiver's clock has reached it again.
+  for (UnixTime second = 111; second <= 170; ++second) {
+    add_entry(0, second * kSecond, get_indexes(state_.last_headers));
+    write_log_file(std::max(110 * kSecond + second, (second - 30) * kSecond),
+                   (second - 30) * kSecond);
+  }
+  for (UnixTime second = 101; second <= 139; ++second) {
+    EXPECT_EQ(get_restore_error(second * kSecond), "") << second;
+    EXPECT_EQ(describe_restore(second * kSecond),
+              fmt::format("backups 1-1, entries {} 0 0", second - 100));
+  }
+}
+
 TEST_F(ClockStepTest, TimeOccursBetweenTwoEarlierCommits) {
   archive_commits(101, 147);
   write_log_file(133 * kSecond);

@@ -28,10 +28,10 @@ class RepositoryFixture : public testing::Test {
                                        .records = {records.begin(), records.end()}})});
   }
 
-  void write_log_file(UnixTime time) {
+  void write_log_file(UnixTime time, std::optional<UnixTime> write_time = std::nullopt) {
     state_.end = {state_.end.file_count + 1, time};
     write_file(repository_.get_log_file_path(state_.end.file_count - 1),
-               LogFile{state_, time,
+               LogFile{state_, write_time.value_or(time),
                        Compressed<EntriesBySlot>::compress_value(std::exchange(entries_, {}))});
     write_file(repository_.get_state_path(), state_);
   }
