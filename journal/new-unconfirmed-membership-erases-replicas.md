@@ -1,4 +1,4 @@
-# A disk of another history can still impose its membership (open)
+# A disk of another history could still impose its membership
 
 ## Found by
 
@@ -6,40 +6,57 @@ An independent model tester, report `history-fixes`.
 
 ## Symptom
 
-If the other history has moved the data, every node adopts its membership, drops its logs and erases its pages.
-[The first fix](new-writer-forwards-foreign-membership.md) left four ways:
+If the other history had moved the data, every node adopted its membership, dropped its logs and erased its pages.
+[The first fix](new-writer-forwards-foreign-membership.md) left five ways:
 
 - The discarded history is longer and has a later epoch, so the last entries of its drained node conflict with nothing.
 - With over six nodes, one that holds no used log adopts the membership, and passes it on as its own.
 - A node that starts empty stores the membership from a writer, and sends it without the evidence after a restart.
 - At an upgrade, the foreign `wal/` is of a drained node, so the only evidence comes from this cluster's `pages/`.
+- The machines that the discarded history had added start again, and form a quorum.
 
-That fix also caused two outages. It stays, because the loss that it prevents is worse:
+That fix also caused two outages:
 
-- Writers adopt the refused membership and stop. No status says `commits are lost`, as it did at `af8ddc8`.
-- At an upgrade, a node that missed a membership change and reaches its peers only through a writer refuses the
-  forwarded notice, because E5 hears of one holder only.
+- Running writers adopted the refused membership and stopped.
+- At an upgrade, a node that had missed a membership change and reached its peers only through a writer refused the
+  forwarded notice, because E5 heard of one holder only.
 
 ## Cause
 
-One notice suffices to adopt a membership, unless it shows a conflict. The absence of a conflict does not show that
+One notice sufficed to adopt a membership, unless it showed a conflict. The absence of a conflict does not show that
 the notice continues the receiver's history, and the adoption is durable and destructive at once.
 
 ## Fix
 
-None yet. More evidence in the notice will not end this. The invariant should be that a node stores a membership,
-drops a log or erases a segment only once its own history has confirmed that membership. An untried design:
+Rule E6, in `MembershipVerifier`. A membership that takes away a replica's data needs two kinds of positive evidence:
 
-- A notice changes only the membership in memory, so a restart without the disk undoes it. Logs that it takes away
-  are closed, but keep their WAL records.
-- It is confirmed by the committed membership tree, or by four replicas of a group of the previous confirmed version,
-  which an empty node can never stand in for. Only then does the node log it, and let `SegmentReclaimer` run.
-- M5 needs the version on disk before a replica answers under it. The WAL therefore needs a provisional record, and
-  a rule for returning from it. The membership model must check that rule first.
-- A running writer ignores an unconfirmed notice, which ends the first outage. A writer that relays forwards the
-  notice of each source, which ends the second.
+- Nodes that have it show the receiver's last chosen epochs. Copies that have continued have an epoch that no disk
+  of the discarded history has, however many of those start, and whoever forwards their notices.
+- Three of the group's new replicas have it on non-empty disks. This protects copies that have not continued.
+
+Consecutive versions take away no replica's data (M8), so storage nodes adopt ordinary changes as before. They must:
+replicas that have not heard of a committed version can choose an epoch of which its holders can never learn.
+
+A node that is asked for evidence asks a random replica in turn, so that one link suffices. A writer so also
+forwards the notices of several sources, which E5 needs.
+
+Rejected without code: a veto by three members that have never heard of the version. Three rolled-back disks and
+two that lag are within the fault limit, and must follow the sixth.
+
+## Cost
+
+Protocol version 6. A node that has missed a whole move needs another round trip, and waits while fewer than three
+of the new replicas are up with their disks. `force-restart` then reports different memberships, until that node is
+emptied or excluded.
+
+## Still open
+
+- A writer or an empty node that starts has no history to compare, so it can adopt the membership and stop.
+  `StartingWriterDoesNotAdoptIt` is an expected failure.
+- The exclusions of the discarded history spread with the greeting, before any history is compared:
+  `tests/known_issues/discarded_disk_excludes_nodes.py`.
+- Of the upgrade outage, only the writer's forwarding has a test.
 
 ## Test
 
-`ForeignMembershipTest.LongerHistoryDoesNotImposeIt` and `WriterDoesNotAdoptIt` are expected failures. The other
-cases have no test.
+`DiscardedMembershipTest`, `ForeignMembershipTest` and `tests/regressions/discarded_disk_imposes_membership.py`.

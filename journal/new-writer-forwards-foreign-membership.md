@@ -1,4 +1,4 @@
-# One disk of another history imposed its membership, and the cluster erased its data (partly fixed)
+# One disk of another history imposed its membership, and the cluster erased its data
 
 ## Found by
 
@@ -25,8 +25,7 @@ relay between two storage nodes (DUR11).
 
 ## Cost
 
-A writer can still adopt such a membership, and then needs the restart that the manual prescribes for every node.
-[Other cases remain, and this fix caused two outages](new-unconfirmed-membership-erases-replicas.md).
+[It left other cases, and caused two outages](new-unconfirmed-membership-erases-replicas.md).
 
 ## Test
 

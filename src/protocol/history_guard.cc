@@ -80,7 +80,13 @@ LogHistories HistoryGuard::get_received_histories() const {
 }
 
 void HistoryGuard::record_membership_source(NodeId sender, MembershipNotice notice) {
-  if (notice.membership.version <= context_.get_placement().get_version()) return;
+  // E5: the receiver of a forwarded notice needs the logs of several sources.
+  const bool is_legacy_source =
+      !notice.source && std::ranges::any_of(notice.histories, &LogHistory::lacks_epoch_id);
+  if (notice.membership.version <= context_.get_placement().get_version() &&
+      (storage_ != nullptr || !is_legacy_source)) {
+    return;
+  }
   notice.source = notice.source.value_or(sender);
   adopted_notice_ = std::move(notice);
 }

@@ -45,6 +45,8 @@ class HistoryGuard {
     [[nodiscard]] virtual std::optional<LogPositions> get_stored_positions() const = 0;
     // Returns LogHistory::get_suffix of each log.
     [[nodiscard]] virtual LogHistories get_log_histories(std::size_t chosen_epoch_count) const = 0;
+    // Returns nullptr if the node does not hold the log.
+    [[nodiscard]] virtual const LogHistory* find_log_history(Slot slot) const = 0;
     // Returns whether one of histories conflicts with the node's log.
     [[nodiscard]] virtual bool has_conflict(const LogHistories& histories) const = 0;
     // Maintains LogHistory::matching_nodes. Requires one history for each slot.
@@ -76,7 +78,11 @@ class HistoryGuard {
   [[nodiscard]] LogHistories get_latest_histories() const {
     return storage_->get_log_histories(/*chosen_epoch_count=*/1);
   }
-  // Call this before the node adopts the membership of notice.
+  // Returns nullptr if the node does not hold the log.
+  [[nodiscard]] const LogHistory* find_log_history(Slot slot) const {
+    return storage_ == nullptr ? nullptr : storage_->find_log_history(slot);
+  }
+  // Requires that the node has the membership of notice, or is about to adopt it.
   void record_membership_source(NodeId sender, MembershipNotice notice);
   // Returns the node's membership with the histories of the disk that it came from, unless an
   // active log replica has confirmed it. Returns nothing while those are unknown.

@@ -39,6 +39,19 @@ bool LogHistory::conflicts_with(const LogHistory& other) const {
   });
 }
 
+bool LogHistory::may_include_epoch(Epoch epoch, EpochId id) const {
+  const auto range = std::ranges::lower_bound(epochs, epoch, {}, &EpochRange::epoch);
+  if (range == epochs.end()) return false;
+  return range->epoch == epoch ? range->id == id
+                               : range == epochs.begin() && range->first_index > 1;
+}
+
+EpochRange LogHistory::get_last_chosen_epoch() const {
+  const auto unchosen =
+      std::ranges::upper_bound(epochs, chosen_index, {}, &EpochRange::first_index);
+  return unchosen == epochs.begin() ? EpochRange() : *std::prev(unchosen);
+}
+
 LogHistory LogHistory::get_suffix(std::size_t chosen_epoch_count) const {
   const auto unchosen =
       std::ranges::upper_bound(epochs, chosen_index, {}, &EpochRange::first_index);

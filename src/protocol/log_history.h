@@ -59,6 +59,11 @@ struct LogHistory {
   // is impossible within the fault limit.
   [[nodiscard]] bool conflicts_with(const LogHistory& other) const;
 
+  // Returns whether the log has that epoch, or has forgotten the epochs up to it.
+  [[nodiscard]] bool may_include_epoch(Epoch epoch, EpochId id) const;
+  // Returns the default value if no entry is chosen.
+  [[nodiscard]] EpochRange get_last_chosen_epoch() const;
+
   // Returns the last chosen_epoch_count epochs that have a chosen entry, and the later ones.
   [[nodiscard]] LogHistory get_suffix(std::size_t chosen_epoch_count) const;
 

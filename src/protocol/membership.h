@@ -118,7 +118,7 @@ struct MembershipId {
   MembershipVersion version = 0;
   std::uint32_t checksum = 0;
 
-  bool operator==(const MembershipId&) const = default;
+  auto operator<=>(const MembershipId&) const = default;
 };
 
 // Spreads the groups evenly over the storage nodes. Requires at least two in each zone.

@@ -409,6 +409,27 @@ struct PageComparison {
 
 // --- Membership ---
 
+struct LogEpoch {
+  Slot slot = 0;
+  Epoch epoch = 0;
+  EpochId id = 0;
+
+  auto operator<=>(const LogEpoch&) const = default;
+};
+
+// E6. What the sender knows about the nodes that have its membership, itself included.
+struct MembershipEvidence {
+  // Each is in the history of one of them.
+  std::vector<LogEpoch> epochs;
+  // Those that are storage nodes with a non-empty disk.
+  std::vector<NodeId> holders;
+};
+
+// M1, E6. Asks for a MembershipNotice whose evidence covers epochs.
+struct MembershipRequest {
+  std::vector<LogEpoch> epochs;
+};
+
 // M1
 struct MembershipNotice {
   Membership membership;
@@ -418,6 +439,7 @@ struct MembershipNotice {
   LogHistories received;
   // Set if the sender has no active log replica, and repeats the notice of this node.
   std::optional<NodeId> source;
+  MembershipEvidence evidence;
 };
 
 // Asks to become or remain a member.
@@ -451,15 +473,14 @@ struct RelayedPacket {
 };
 
 // The order of the alternatives is part of the wire format.
-using Message =
-    std::variant<VoteRequest, VoteReply, AbortNotice, CommitNotice, FenceRequest, FenceReply,
-                 ClaimUpdate, TurnNotice, AppendRequest, LogStatusReport, EpochRequest, EpochReply,
-                 Heartbeat, CopyLogRequest, CopyLogReply, RestartRequest, RestartReply, ChosenEntry,
-                 FetchRequest, FetchReply, SyncRequest, SyncReply, PageRequest, PageReply,
-                 CheckpointReport, CopyPagesRequest, CopyPagesReply, ForeignAbortNotice,
-                 WatchRequest, WatchReply, CheckpointRequest, MembershipNotice, MemberStatus,
-                 HandoverRequest, HandoverReply, PageComparison, SnapshotHold, LinkReport,
-                 RelayedPacket, LostEntryNotice, TickCountNotice, ForcedRestartNotice>;
+using Message = std::variant<
+    VoteRequest, VoteReply, AbortNotice, CommitNotice, FenceRequest, FenceReply, ClaimUpdate,
+    TurnNotice, AppendRequest, LogStatusReport, EpochRequest, EpochReply, Heartbeat, CopyLogRequest,
+    CopyLogReply, RestartRequest, RestartReply, ChosenEntry, FetchRequest, FetchReply, SyncRequest,
+    SyncReply, PageRequest, PageReply, CheckpointReport, CopyPagesRequest, CopyPagesReply,
+    ForeignAbortNotice, WatchRequest, WatchReply, CheckpointRequest, MembershipNotice, MemberStatus,
+    HandoverRequest, HandoverReply, PageComparison, SnapshotHold, LinkReport, RelayedPacket,
+    LostEntryNotice, TickCountNotice, ForcedRestartNotice, MembershipRequest>;
 
 // What the network carries.
 struct Packet {

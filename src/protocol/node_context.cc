@@ -27,6 +27,8 @@ bool is_control_message(const Message& message) {
          std::holds_alternative<SnapshotHold>(message) ||
          std::holds_alternative<FenceRequest>(message) ||
          std::holds_alternative<FenceReply>(message) ||
+         std::holds_alternative<MembershipRequest>(message) ||
+         std::holds_alternative<MembershipNotice>(message) ||
          std::holds_alternative<MemberStatus>(message);
 }
 
@@ -146,10 +148,17 @@ void NodeContext::send_status(const MemberStatus& status) {
   if (!is_member()) send(configured_nodes_, status);
 }
 
+std::optional<MembershipNotice> NodeContext::create_notice(
+    std::span<const LogEpoch> queried_epochs) const {
+  if (placement_.get_version() == 0) return std::nullopt;
+  std::optional<MembershipNotice> notice = history_guard_.create_membership_notice();
+  if (notice) notice->evidence = verifier_.create_evidence(queried_epochs);
+  return notice;
+}
+
 void NodeContext::send_membership(NodeId destination) {
   next_notice_ticks_.at(get_node_index(destination)) = tick_count_ + kTicksPerHeartbeat;
-  if (placement_.get_version() == 0) return;
-  const std::optional<MembershipNotice> notice = history_guard_.create_membership_notice();
+  const std::optional<MembershipNotice> notice = create_notice({});
   if (!notice) return;
   output_.send(destination,
                encode(Packet{placement_.get_id(), *notice, history_guard_.get_history_id()}));
@@ -189,14 +198,40 @@ std::optional<Message> NodeContext::decode_packet(NodeId sender, std::string_vie
   } else if (!history_guard_.admit_packet(sender, *packet)) {
     return std::nullopt;
   } else if (auto* const notice = std::get_if<MembershipNotice>(&packet->message)) {
-    history_guard_.record_membership_source(sender, *notice);
-    adopt_membership(std::move(notice->membership));
+    handle_notice(sender, packet->membership, std::move(*notice));
+  } else if (const auto* const request = std::get_if<MembershipRequest>(&packet->message)) {
+    handle_request(sender, packet->membership, *request);
   } else if (packet->membership != placement_.get_id()) {
     handle_other_membership(sender, packet->membership);
   } else if (placement_.get_version() > 0) {
     return std::move(packet->message);
   }
   return std::nullopt;
+}
+
+void NodeContext::handle_notice(NodeId sender, MembershipId membership, MembershipNotice notice) {
+  const bool is_later = notice.membership.version > placement_.get_version();
+  if (!is_later && membership != placement_.get_id()) return;
+  verifier_.record_evidence(membership, notice.evidence);
+  if (is_later && !verifier_.is_confirmed(membership, notice)) {
+    PROBE("membership.deferred_adoption");
+    handle_other_membership(sender, membership);
+    return;
+  }
+  history_guard_.record_membership_source(sender, notice);
+  adopt_membership(std::move(notice.membership));
+}
+
+void NodeContext::handle_request(NodeId sender, MembershipId membership,
+                                 const MembershipRequest& request) {
+  if (const auto notice = create_notice(request.epochs)) send(sender, *notice);
+  if (membership.version == 0 || membership.version >= placement_.get_version()) return;
+  // The sender may reach no other node, so this one collects evidence for its next request.
+  const std::size_t group_index =
+      request.epochs.empty() ? loop_.generate_random()
+                             : request.epochs[loop_.generate_random() % request.epochs.size()].slot;
+  const ReplicaSet& replicas = placement_.get_log_replicas(group_index % kSlotCount);
+  send(replicas.at(loop_.generate_random() % kReplicaCount), request);
 }
 
 void NodeContext::handle_other_membership(NodeId sender, MembershipId membership) {
@@ -206,9 +241,9 @@ void NodeContext::handle_other_membership(NodeId sender, MembershipId membership
   if (membership.version < placement_.get_version()) {
     send_membership(sender);
   } else if (membership.version > placement_.get_version()) {
-    // The sender answers any packet with its membership. This node may know none of its members.
+    // This node may know none of the members, so it sends them nothing else.
     next_tick = tick_count_ + kTicksPerHeartbeat;
-    send(sender, LinkReport());
+    send(sender, MembershipRequest{verifier_.get_last_epochs()});
   } else {
     next_tick = tick_count_ + kErrorIntervalTicks;
     spdlog::error(

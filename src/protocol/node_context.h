@@ -4,6 +4,7 @@
 #include <string>
 
 #include "protocol/history_guard.h"
+#include "protocol/membership_verifier.h"
 #include "protocol/messages.h"
 #include "protocol/piggyback_queue.h"
 #include "protocol/placement.h"
@@ -83,7 +84,11 @@ class NodeContext {
   void send_link_report();
   void send_to_hop(NodeId hop, const RelayedPacket& relayed);
   std::optional<Message> decode_packet(NodeId sender, std::string_view encoded);
+  [[nodiscard]] std::optional<MembershipNotice> create_notice(
+      std::span<const LogEpoch> queried_epochs) const;
   void send_membership(NodeId destination);
+  void handle_notice(NodeId sender, MembershipId membership, MembershipNotice notice);
+  void handle_request(NodeId sender, MembershipId membership, const MembershipRequest& request);
   void handle_other_membership(NodeId sender, MembershipId membership);
 
   Placement placement_;
@@ -102,6 +107,7 @@ class NodeContext {
   MonotonicTime next_heartbeat_time_ = MonotonicTime::min();
   std::string buffer_;
   HistoryGuard history_guard_{*this};
+  MembershipVerifier verifier_{*this};
 };
 
 // Runs a function at the end of an event loop iteration, once however often it was requested.

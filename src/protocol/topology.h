@@ -14,6 +14,8 @@ inline constexpr std::size_t kZoneCount = 3;
 inline constexpr std::size_t kReplicaCount = 6;
 inline constexpr std::size_t kReplicasPerZone = kReplicaCount / kZoneCount;
 inline constexpr std::size_t kQuorum = 4;
+// Within the fault limit, this many replicas of a group have intact disks (R4).
+inline constexpr std::size_t kMinIntactCount = kReplicaCount - kQuorum + 1;
 inline constexpr std::size_t kSlotCount = 16;
 inline constexpr std::size_t kMaxSegmentCount = 4096;
 static_assert(2 * kQuorum > kReplicaCount, "quorums must intersect");

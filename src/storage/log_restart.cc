@@ -7,7 +7,6 @@ namespace {
 
 // With the replica itself, this many peers intersect every quorum that it may have been part of.
 constexpr std::size_t kPeerQuorum = kQuorum - 1;
-constexpr std::size_t kMinIntactCount = kReplicaCount - kQuorum + 1;
 // A peer is reported as missing after this much silence. No decision depends on it.
 constexpr std::uint64_t kMissingPeerTicks = 25;
 // If the log does not grow for this long, the peer that reported the merge target may be gone.

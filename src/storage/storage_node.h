@@ -99,6 +99,10 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
   void handle_long_transfer(NodeId peer) override { logs_.handle_long_transfer(peer); }
   [[nodiscard]] std::optional<LogPositions> get_stored_positions() const override;
   [[nodiscard]] LogHistories get_log_histories(std::size_t chosen_epoch_count) const override;
+  [[nodiscard]] const LogHistory* find_log_history(Slot slot) const override {
+    const CommitLog* const log = logs_.find_entries(slot);
+    return log == nullptr ? nullptr : &log->get_history();
+  }
   void record_matching_entries(NodeId sender, const LogHistories& histories) override {
     logs_.record_matching_entries(sender, histories);
   }

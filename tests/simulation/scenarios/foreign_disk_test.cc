@@ -190,20 +190,50 @@ TEST_F(ForeignMembershipTest, DrainedNodeIsRecognizedByItsCheckpoint) {
   expect_unchanged_membership(get_storage_id(0), &MembershipNotice::received);
 }
 
-// An expected failure: nothing conflicts, and one notice suffices.
 TEST_F(ForeignMembershipTest, LongerHistoryDoesNotImposeIt) {
-  EXPECT_NONFATAL_FAILURE(
-      expect_unchanged_membership(get_storage_id(0), &MembershipNotice::received,
-                                  {.epoch = 100, .index = 1000}),
-      "expected_version");
-  abandon_history();
+  expect_unchanged_membership(get_storage_id(0), &MembershipNotice::received,
+                              {.epoch = 100, .index = 1000});
 }
 
-// An expected failure: a writer has no logs to compare.
 TEST_F(ForeignMembershipTest, WriterDoesNotAdoptIt) {
   expect_unchanged_membership(kWriterA, &MembershipNotice::histories);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run(kWriterA, plan_increment({kX})), Outcome::kCommitted),
+  EXPECT_EQ(run(kWriterA, plan_increment({kX})), Outcome::kCommitted);
+}
+
+// An expected failure: a writer that starts adopts the first membership that it receives.
+TEST_F(ForeignMembershipTest, StartingWriterDoesNotAdoptIt) {
+  start_cluster();
+  MembershipNotice notice{.membership = get_cluster().get_placement().get_membership(),
+                          .histories = LogHistories(kSlotCount)};
+  ++notice.membership.version;
+  notice.histories.front() = make_entry_history({.epoch = 1, .index = 2}, make_first_sequence(0));
+  const RuleId rule = drop(kAnyNode, {kWriterB});
+  restart({kWriterB});
+  get_cluster().get_network().inject(
+      kForeignNode, kWriterB, encode(Packet{Placement(notice.membership).get_id(), notice}), 1ms);
+  run_for(10ms);
+  remove_rule(rule);
+  run_for(1s);
+  EXPECT_EQ(run(kWriterA, plan_increment({kX})), Outcome::kCommitted);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run(kWriterB, plan_increment({kX})), Outcome::kCommitted),
                           "kCommitted");
+}
+
+// E5 accepts the membership of an earlier release only with the logs of several replicas.
+TEST_F(ForeignMembershipTest, WriterForwardsTheLogsOfEachLegacySource) {
+  restart({kWriterA});
+  MembershipNotice notice{.membership = get_cluster().get_placement().get_membership(),
+                          .histories = LogHistories(kSlotCount)};
+  const Packet request{get_cluster().get_placement().get_id(), MembershipRequest()};
+  ++notice.membership.version;
+  notice.histories.front() = make_entry_history({.epoch = 1, .index = 2}, /*low_water_mark=*/0);
+  const Packet packet{Placement(notice.membership).get_id(), notice};
+  for (const NodeId source : select_storage({0, 1, 2})) {
+    get_cluster().get_network().inject(source, kWriterA, encode(packet), 1ms);
+    get_cluster().get_network().inject(get_storage_id(3), kWriterA, encode(request), 2ms);
+    wait_for_message<MembershipNotice>(
+        {kWriterA}, [&](const MembershipNotice& forwarded) { return forwarded.source == source; });
+  }
 }
 
 TEST_F(ForeignDiskTest, SalvagedDiskChangesNoNodeWithoutAWal) {

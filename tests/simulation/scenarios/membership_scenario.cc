@@ -1,6 +1,25 @@
 #include "tests/simulation/scenarios/membership_scenario.h"
 
 namespace quorate::simulation {
+namespace {
+
+// Returns evidence that satisfies E6 at the node of guard, which a scripted version may need
+// before any node holds it.
+MembershipEvidence create_evidence(const HistoryGuard& guard, const Nodes& storage_nodes) {
+  MembershipEvidence evidence{.holders = storage_nodes};
+  const auto add_epoch = [&](Slot slot, const LogHistory& history) {
+    const EpochRange last = history.get_last_chosen_epoch();
+    evidence.epochs.push_back({slot, last.epoch, last.id});
+  };
+  const LogHistories received = guard.get_received_histories();
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    if (!received.empty()) add_epoch(slot, received[slot]);
+    if (const LogHistory* const log = guard.find_log_history(slot)) add_epoch(slot, *log);
+  }
+  return evidence;
+}
+
+}  // namespace
 
 void MembershipScenario::adjust_options(ClusterOptions& options) {
   options.segment_count = 2;
@@ -63,12 +82,17 @@ void MembershipScenario::publish(const Nodes& nodes) {
   for (Member& member : membership_.members) {
     member.is_draining = !member.info.slot && membership_.count_groups(member.info.id) == 0;
   }
-  Packet notice{Placement(membership_).get_id(), MembershipNotice{.membership = membership_}};
   for (const NodeId node : nodes) {
-    if (const StorageProcess* const process = get_cluster().find_storage(node)) {
-      notice.history_id = process->storage_node.get_history_guard().get_history_id();
-    }
-    get_cluster().get_network().inject(node, node, encode(notice));
+    if (get_cluster().find_process(node) == nullptr) continue;
+    const StorageProcess* const storage = get_cluster().find_storage(node);
+    const HistoryGuard& guard = storage != nullptr
+                                    ? storage->storage_node.get_history_guard()
+                                    : get_cluster().find_writer(node)->engine.get_history_guard();
+    const MembershipNotice notice{
+        .membership = membership_,
+        .evidence = create_evidence(guard, get_cluster().get_storage_nodes())};
+    const Packet packet{Placement(membership_).get_id(), notice, guard.get_history_id()};
+    get_cluster().get_network().inject(node, node, encode(packet));
   }
   run_for(1ms);
 }

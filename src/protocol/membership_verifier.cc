@@ -1,0 +1,132 @@
+#include "protocol/membership_verifier.h"
+
+#include <algorithm>
+
+#include "protocol/node_context.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t kMaxMembershipCount = 16;
+
+// Returns whether replica keeps its log and its segment in next (M5, M8).
+bool retains_replica(const ReplicaGroup& next, const Assignment& replica) {
+  return std::ranges::count(next.replicas, replica) > 0 ||
+         std::ranges::count(next.get_retirements(), replica, &Retirement::predecessor) > 0;
+}
+
+// Holds for the groups of consecutive versions.
+bool retains_replicas(const ReplicaGroup& group, const ReplicaGroup& next) {
+  return std::ranges::all_of(
+      group.replicas, [&](const Assignment& replica) { return retains_replica(next, replica); });
+}
+
+// M3 permits a promotion without a retired node, which the planner does not create.
+bool is_direct_promotion(const Membership& current, const Membership& next) {
+  return next.version == current.version + 1 &&
+         std::ranges::any_of(next.groups, [&](const ReplicaGroup& group) {
+           return group.get_retirements().empty() &&
+                  std::ranges::count(group.replicas, next.version, &Assignment::version) > 0;
+         });
+}
+
+}  // namespace
+
+std::vector<LogEpoch> MembershipVerifier::get_last_epochs() const {
+  const HistoryGuard& guard = context_.get_history_guard();
+  LogHistories received = guard.get_received_histories();
+  received.resize(kSlotCount);
+  std::vector<LogEpoch> epochs;
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    EpochRange last = received[slot].get_last_chosen_epoch();
+    if (const LogHistory* const log = guard.find_log_history(slot)) {
+      last = std::ranges::max(last, log->get_last_chosen_epoch(), {}, &EpochRange::epoch);
+    }
+    if (last.id != 0) epochs.push_back({slot, last.epoch, last.id});
+  }
+  return epochs;
+}
+
+const MembershipVerifier::Evidence& MembershipVerifier::get_evidence(MembershipId id) const {
+  static const Evidence kNoEvidence;
+  const auto entry = evidence_.find(id);
+  return entry == evidence_.end() ? kNoEvidence : entry->second;
+}
+
+MembershipEvidence MembershipVerifier::create_evidence(
+    std::span<const LogEpoch> queried_epochs) const {
+  const HistoryGuard& guard = context_.get_history_guard();
+  const Evidence& recorded = get_evidence(context_.get_placement().get_id());
+  MembershipEvidence evidence{.epochs = get_last_epochs()};
+  for (const LogEpoch& epoch : queried_epochs) {
+    const LogHistory* const log = guard.find_log_history(epoch.slot);
+    if (recorded.epochs.contains(epoch) ||
+        (log != nullptr && log->may_include_epoch(epoch.epoch, epoch.id))) {
+      evidence.epochs.push_back(epoch);
+    }
+  }
+  for (const NodeId node : context_.get_placement().get_storage_nodes()) {
+    const bool is_holder =
+        node == context_.get_self()
+            ? guard.get_held_positions().value_or(LogPositions()) != LogPositions()
+            : recorded.holders.test(get_node_index(node));
+    if (is_holder) evidence.holders.push_back(node);
+  }
+  return evidence;
+}
+
+void MembershipVerifier::record_evidence(MembershipId id, const MembershipEvidence& evidence) {
+  const MembershipId current = context_.get_placement().get_id();
+  const bool is_full = evidence_.size() > kMaxMembershipCount;
+  std::erase_if(evidence_, [&](const auto& entry) {
+    return entry.first != current && (is_full || entry.first.version <= current.version);
+  });
+  Evidence& recorded = evidence_[id];
+  recorded.epochs.insert(evidence.epochs.begin(), evidence.epochs.end());
+  for (const NodeId node : evidence.holders) {
+    if (get_node_index(node) < kMaxNodeCount) recorded.holders.set(get_node_index(node));
+  }
+}
+
+bool MembershipVerifier::has_enough_holders(const Membership& next, const NodeSet& holders) const {
+  const NodeId self = context_.get_self();
+  const auto is_held = [&](const ReplicaGroup& group, const ReplicaGroup& next_group) {
+    if (retains_replicas(group, next_group)) return true;
+    const std::size_t holder_count = std::ranges::count_if(
+        next_group.replicas, [&](NodeId node) { return holders.test(get_node_index(node)); },
+        &Assignment::node);
+    const auto* const own = std::ranges::find(group.replicas, self, &Assignment::node);
+    const bool loses_replica = own != group.replicas.end() && !retains_replica(next_group, *own);
+    return holder_count >= (loses_replica ? kMinIntactCount : 1);
+  };
+  return std::ranges::equal(context_.get_placement().get_membership().groups, next.groups, is_held);
+}
+
+bool MembershipVerifier::is_source_ahead(const MembershipNotice& notice, Slot slot) const {
+  const LogHistory* const log = context_.get_history_guard().find_log_history(slot);
+  return log != nullptr && !log->epochs.empty() && slot < notice.received.size() &&
+         notice.received[slot].get_last_chosen_epoch().epoch > log->epochs.back().epoch;
+}
+
+bool MembershipVerifier::is_confirmed(MembershipId id, const MembershipNotice& notice) const {
+  const Membership& current = context_.get_placement().get_membership();
+  if (current.version == 0) return true;
+  const Evidence& evidence = get_evidence(id);
+  const bool releases_replicas =
+      !std::ranges::equal(current.groups, notice.membership.groups, retains_replicas) &&
+      !is_direct_promotion(current, notice.membership);
+  // A storage node knows its applied entries only once its page store has started.
+  if (releases_replicas && (context_.get_history_guard().get_received_histories().empty() ||
+                            !has_enough_holders(notice.membership, evidence.holders))) {
+    return false;
+  }
+  // An epoch can be chosen after the commit of the next version, by replicas that do not know of
+  // that version. They must be able to adopt it, because its holders cannot learn of the epoch.
+  const bool requires_every_epoch = releases_replicas || context_.get_info().slot.has_value();
+  return std::ranges::all_of(get_last_epochs(), [&](const LogEpoch& epoch) {
+    return evidence.epochs.contains(epoch) ||
+           (!requires_every_epoch && !is_source_ahead(notice, epoch.slot));
+  });
+}
+
+}  // namespace quorate

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "protocol/history_guard.h"
+
+namespace quorate {
+
+// Decides whether the node may adopt the membership of a notice, which can be from a disk of
+// another history (E6). Performs no I/O.
+class MembershipVerifier {
+ public:
+  explicit MembershipVerifier(const NodeContext& context) : context_(context) {}
+
+  // Returns the epoch of the last entry of each log that the node knows to be chosen, unless that
+  // epoch has no id.
+  [[nodiscard]] std::vector<LogEpoch> get_last_epochs() const;
+
+  // Returns the evidence for the current membership: the last epochs, and those of queried_epochs
+  // that this node or another with that membership has.
+  [[nodiscard]] MembershipEvidence create_evidence(std::span<const LogEpoch> queried_epochs) const;
+
+  // id is that of the membership of the node that has created evidence.
+  void record_evidence(MembershipId id, const MembershipEvidence& evidence);
+
+  // Returns whether the recorded evidence suffices for notice, whose membership has id.
+  [[nodiscard]] bool is_confirmed(MembershipId id, const MembershipNotice& notice) const;
+
+ private:
+  struct Evidence {
+    std::set<LogEpoch> epochs;
+    NodeSet holders;
+  };
+
+  [[nodiscard]] const Evidence& get_evidence(MembershipId id) const;
+  [[nodiscard]] bool has_enough_holders(const Membership& next, const NodeSet& holders) const;
+  // Returns whether the source of notice has applied a later epoch than this node's replica of the
+  // log holds, so that E4 cannot compare them.
+  [[nodiscard]] bool is_source_ahead(const MembershipNotice& notice, Slot slot) const;
+
+  const NodeContext& context_;
+  std::map<MembershipId, Evidence> evidence_;
+};
+
+}  // namespace quorate
