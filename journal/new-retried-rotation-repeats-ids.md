@@ -1,4 +1,4 @@
-# The retry of a table rotation repeats ids (open)
+# The retry of a table rotation repeated ids
 
 ## Found by
 
@@ -6,23 +6,25 @@ An independent model tester, report `daily-use`.
 
 ## Symptom
 
-A rotation called `nextval` of the old sequence before its first schema change. Its third attempt got 18 after
-id 56 had committed, and 25 ids were repeated.
+A rotation called `nextval` of the old sequence before its first schema change. Its third attempt got 18 after id 56
+had committed, and 25 ids were repeated.
 
 ## Cause
 
-The second attempt had reserved a range. A query skips an outdated range only
-[after a schema change](new-replaced-sequence-misses-insert.md), or under a session-level advisory lock.
+The second attempt had reserved a range. A query skips an outdated range only [after a schema
+change](new-replaced-sequence-misses-insert.md), or under a session-level advisory lock.
 
 ## Fix
 
-Not attempted, for lack of time. The tester suggests discarding a session's ranges when a transaction with a
-schema change loses. That would not cover a range from before the first attempt.
+A query that takes a cached value records the counter of its range. A commit that replaces the sequence of a column
+fails with `40001` if another session has changed that counter. The retry uses no cached range, and a re-execution
+does not repeat its values. Discarding the ranges of a loser would not have covered the first attempt.
 
 ## Cost
 
-None.
+One round trip at such a commit. A transaction that restarts the sequence at an unrelated value can get one needless
+`40001`.
 
 ## Test
 
-`tests/known_issues/retried_rotation_repeats_ids.py` is expected to fail.
+`ReplacedSequenceTest` and `tests/regressions/retried_rotation_repeats_ids.py`.

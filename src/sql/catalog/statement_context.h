@@ -46,6 +46,14 @@ class StatementContext {
   // Returns the last value that any session has reserved, or else the first that one will.
   virtual Result<std::int64_t> prepare_sequence_change(const SequenceSchema& sequence) = 0;
 
+  // Call before the commit of a transaction that may have started new counters at its values of
+  // old_sequences, which are of its snapshot's catalog. Fails with kSerializationFailure if a query
+  // took such a value from a cached range, and another session has reserved a later one.
+  virtual Result<void> check_replaced_sequences(
+      std::span<const SequenceSchema* const> /*old_sequences*/) {
+    return {};
+  }
+
   // Call at the end of TRUNCATE, with the old definitions. May freeze those too large to lock.
   virtual Result<void> freeze_for_truncation(std::span<const TableSchema* const> /*tables*/) {
     return {};

@@ -85,6 +85,10 @@ Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequenc
     log.record_value(range.next_value);
     if (--range.remaining_count > 0) range.next_value += range.parameters.increment;
   }
+  if (state.range.is_taken_value_cached && (is_query_ || calls_setval_) && !parameters.cache_size &&
+      !state.unconfirmed_counter && is_snapshot_counter(sequence, parameters)) {
+    state.unconfirmed_counter = state.range.counter;
+  }
   last_sequence_id_ = sequence.id;
   return state.current_value.emplace(*value);
 }
@@ -130,7 +134,8 @@ Result<void> SequenceCache::set_position(const SequenceSchema& sequence,
                               position.last_value, sequence.name, parameters.minimum,
                               parameters.maximum);
           }
-          const SequenceCounter counter = TRY(read_counter(transaction, parameters));
+          const SequenceCounter counter =
+              TRY(read_and_confirm_counter(transaction, sequence, parameters));
           state.range = {};
           TRY(check_taken_value(range, counter, position, state, log));
           // The new schema version makes every session confirm its ranges.
@@ -159,9 +164,8 @@ Result<void> SequenceCache::check_taken_value(const Range& range, const Sequence
                                       : position.last_value > *range.taken_value)) {
     return {};
   }
-  state.uncached_transaction_count = context_.is_one_shot() ? 1 : 2;
+  disable_cache_for_retry(state);
   log.discard_values_after_assignment();
-  context_.transaction_state.execution.has_outdated_sequence = true;
   return make_conflict_error("sequence values that another session has reserved before setval");
 }
 
@@ -206,12 +210,61 @@ Result<std::int64_t> SequenceCache::prepare_change(const SequenceSchema& sequenc
   SequenceCounter counter;
   TRY(convert_unknown_outcome(context_.independent_runner->run_one_shot(
       {.is_strong = true}, [&](Transaction& transaction) -> Result<void> {
-        counter = TRY(read_counter(transaction, parameters));
+        counter = TRY(read_and_confirm_counter(transaction, sequence, parameters));
         if (!has_unused_values || counter != range.counter) return {};
         counter.last_value = range.next_value - parameters.increment;
         return write_counter(transaction, parameters, counter);
       })));
   return counter.last_value;
+}
+
+Result<void> SequenceCache::check_replaced_sequences(
+    std::span<const SequenceSchema* const> old_sequences) {
+  ExecutionState& execution = context_.transaction_state.execution;
+  bool has_outdated_value = false;
+  std::vector<State*> states;
+  for (const SequenceSchema* sequence : old_sequences) {
+    const auto entry = states_.find(sequence->id);
+    const auto parameters = find_sequence_parameters(*execution.snapshot_catalog, sequence->id);
+    if (entry == states_.end() || !entry->second.is_used || !parameters || parameters->cache_size)
+      continue;
+    State& state = *states.emplace_back(&entry->second);
+    // If the commit loses to an insert, these values are behind those of that insert.
+    get_log(*sequence, *parameters).discard_values_after_assignment();
+    if (!state.unconfirmed_counter) continue;
+    TRY(read_and_confirm_counter(*TRY(context_.independent_runner->begin({.is_strong = true})),
+                                 *sequence, *parameters));
+    has_outdated_value |= state.unconfirmed_counter.has_value();
+  }
+  if (!has_outdated_value) return {};
+  for (State* state : states) {
+    disable_cache_for_retry(*state);
+  }
+  return make_conflict_error("values that another session has reserved from a replaced sequence");
+}
+
+void SequenceCache::disable_cache_for_retry(State& state) {
+  state.uncached_transaction_count = context_.is_one_shot() ? 1 : 2;
+  context_.transaction_state.execution.has_outdated_sequence = true;
+}
+
+Result<SequenceCounter> SequenceCache::read_and_confirm_counter(
+    Transaction& transaction, const SequenceSchema& sequence,
+    const SequenceParameters& parameters) {
+  const SequenceCounter counter = TRY(read_counter(transaction, parameters));
+  State& state = states_[sequence.id];
+  if (state.unconfirmed_counter == counter && is_snapshot_counter(sequence, parameters))
+    state.unconfirmed_counter.reset();
+  return counter;
+}
+
+// Returns false after a RESTART, which gives the sequence another counter.
+bool SequenceCache::is_snapshot_counter(const SequenceSchema& sequence,
+                                        const SequenceParameters& parameters) const {
+  const Catalog* snapshot = context_.transaction_state.execution.snapshot_catalog.get();
+  const auto* old_sequence =
+      snapshot == nullptr ? nullptr : snapshot->find_object<SequenceSchema>(sequence.id);
+  return old_sequence != nullptr && old_sequence->counter_key == parameters.counter_key;
 }
 
 Result<std::int64_t> SequenceCache::get_current_value(const SequenceSchema& sequence) const {
@@ -234,6 +287,7 @@ void SequenceCache::rewind_transaction() {
   context_.transaction_state.sequence_log.rewind();
   for (State* state : used_states_) {
     state->current_value = state->initial_value;
+    state->unconfirmed_counter.reset();
   }
   last_sequence_id_ = initial_last_sequence_id_;
 }
@@ -241,6 +295,7 @@ void SequenceCache::rewind_transaction() {
 void SequenceCache::end_transaction() {
   for (State* state : used_states_) {
     state->is_used = false;
+    state->unconfirmed_counter.reset();
     if (state->uncached_transaction_count > 0) --state->uncached_transaction_count;
   }
   begin_statement(/*calls_setval=*/false, /*is_query=*/false);
@@ -346,7 +401,8 @@ Result<SequenceCache::Range> SequenceCache::reserve_range(const SequenceSchema& 
     const VersionedCatalog& newest = *TRY(update_newest_catalog(transaction));
     range.parameters = TRY(resolve_parameters(sequence, newest));
     range.schema_version = newest.schema_version;
-    const SequenceCounter counter = TRY(read_counter(transaction, range.parameters));
+    const SequenceCounter counter =
+        TRY(read_and_confirm_counter(transaction, sequence, range.parameters));
     range.counter = counter;
     range.next_value = TRY(get_next_value(range.parameters, counter, sequence.name));
     range.size = choose_range_size(range, previous);

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/result.h"
@@ -43,6 +44,9 @@ class SequenceCache {
 
   // See StatementContext::prepare_sequence_change.
   Result<std::int64_t> prepare_change(const SequenceSchema& sequence);
+
+  // See StatementContext::check_replaced_sequences.
+  Result<void> check_replaced_sequences(std::span<const SequenceSchema* const> old_sequences);
 
   // Returns the result of currval.
   [[nodiscard]] Result<std::int64_t> get_current_value(const SequenceSchema& sequence) const;
@@ -88,6 +92,9 @@ class SequenceCache {
     std::optional<std::int64_t> initial_value;
     // This many transactions, the current one included, use no range of an earlier statement.
     int uncached_transaction_count = 0;
+    // The counter of a range that was not known to be the newest when a query of the current
+    // transaction took a value from it.
+    std::optional<SequenceCounter> unconfirmed_counter;
   };
 
   State& use_state(ObjectId sequence_id);
@@ -100,6 +107,13 @@ class SequenceCache {
   // Fails with kSerializationFailure if position may derive from an outdated value of range.
   Result<void> check_taken_value(const Range& range, const SequenceCounter& counter,
                                  SequencePosition position, State& state, CounterLog& log);
+  // Also clears the unconfirmed_counter of sequence if no reservation has followed it.
+  Result<SequenceCounter> read_and_confirm_counter(Transaction& transaction,
+                                                   const SequenceSchema& sequence,
+                                                   const SequenceParameters& parameters);
+  [[nodiscard]] bool is_snapshot_counter(const SequenceSchema& sequence,
+                                         const SequenceParameters& parameters) const;
+  void disable_cache_for_retry(State& state);
   [[nodiscard]] bool needs_newest_value() const;
   Result<void> confirm_range(Range& range, std::uint64_t schema_version);
   Result<Range> reserve_range(const SequenceSchema& sequence, const Range& previous);

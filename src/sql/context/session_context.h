@@ -67,6 +67,10 @@ class SessionContext final : public StatementContext {
   Result<std::int64_t> prepare_sequence_change(const SequenceSchema& sequence) override {
     return sequences.prepare_change(sequence);
   }
+  Result<void> check_replaced_sequences(
+      std::span<const SequenceSchema* const> old_sequences) override {
+    return sequences.check_replaced_sequences(old_sequences);
+  }
   Result<void> freeze_for_truncation(std::span<const TableSchema* const> tables) override {
     return freezer.freeze_for_truncation(tables);
   }

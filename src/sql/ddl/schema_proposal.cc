@@ -98,12 +98,14 @@ class Proposer {
   // The start of a new counter can come from the rows, as in setval(s, max(id)), or from the
   // old counter, as in setval(new, nextval(old)).
   Result<void> add_replaced_counters() {
+    std::vector<const SequenceSchema*> old_sequences;
     for (const TableSchema* old_table : old_catalog_.list_objects<TableSchema>()) {
       if ((context_.used_trees.has_read(*old_table) || TRY(has_read_counter(*old_table))) &&
           TRY(has_replaced_counter(old_catalog_, *old_table, *catalog_))) {
         TRY(exclude_concurrent_writes(*old_table));
         for (const SequenceSchema* sequence :
              TRY(list_default_sequences(old_catalog_, *old_table))) {
+          old_sequences.push_back(sequence);
           Transaction* const snapshot =
               context_.used_trees.find_counter_snapshot(sequence->counter_key);
           if (snapshot == nullptr) continue;
@@ -115,7 +117,7 @@ class Proposer {
         transaction_.mark_schema_change(old_table->get_clustered_index().tree);
       }
     }
-    return {};
+    return context_.check_replaced_sequences(old_sequences);
   }
 
   // A lock or a freeze covers only the writes after the last snapshot of the transaction.

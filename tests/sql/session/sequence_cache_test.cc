@@ -131,6 +131,69 @@ TEST_F(SequenceCacheTest, QueryAfterASchemaChangeSkipsAnOutdatedRange) {
   EXPECT_THAT(session_.select_rows("SELECT nextval('old_ids')"), has_responses("11"));
 }
 
+// The session has cached the values from 5 to 7.
+class ReplacedSequenceTest : public SequenceCacheTest {
+ protected:
+  ReplacedSequenceTest() {
+    session_.run_statements("CREATE TABLE events (id bigint PRIMARY KEY DEFAULT nextval('ids'))");
+    generate_values(session_, 4);
+  }
+
+  static std::string format_migration(std::string_view statement = "") {
+    return fmt::format(
+        "SELECT nextval('ids'); {}; CREATE SEQUENCE new_ids; "
+        "ALTER TABLE events ALTER id SET DEFAULT nextval('new_ids'); "
+        "SELECT setval('new_ids', currval('ids'))",
+        statement);
+  }
+
+  Transcript commit_migration(std::string_view statement = "") {
+    session_.run_statements("BEGIN");
+    session_.run_statements(format_migration(statement));
+    return session_.execute_query("COMMIT");
+  }
+
+  void insert_events() {
+    peer_.run_statements("INSERT INTO events SELECT FROM generate_series(1, 3)");
+  }
+
+  void expect_unused_next_id() {
+    EXPECT_THAT(peer_.select_rows("SELECT nextval('new_ids') > max(id) FROM events"),
+                has_responses("t"));
+  }
+};
+
+TEST_F(ReplacedSequenceTest, StartAtAnOutdatedValueFailsOnce) {
+  for (const std::string_view response : {"ERROR 40001", "COMMIT"}) {
+    insert_events();
+    ASSERT_EQ(commit_migration("ALTER SEQUENCE ids OWNED BY NONE").back(), response);
+  }
+  expect_unused_next_id();
+}
+
+TEST_F(ReplacedSequenceTest, OneShotStartAtAnOutdatedValueIsReexecuted) {
+  insert_events();
+  session_.run_statements(format_migration());
+  expect_unused_next_id();
+}
+
+TEST_F(ReplacedSequenceTest, ReexecutionDoesNotRepeatTheStartValue) {
+  run_before_commit([&] { insert_events(); }, 1);
+  session_.run_statements(format_migration());
+  expect_unused_next_id();
+}
+
+TEST_F(ReplacedSequenceTest, OwnChangesOfTheOldCounterAreNoConflict) {
+  for (const std::string_view statement :
+       {"", "ALTER SEQUENCE ids OWNED BY NONE", "SELECT setval('ids', 1000)",
+        "INSERT INTO events SELECT FROM generate_series(1, 30)"}) {
+    ASSERT_THAT(commit_migration(statement), has_responses("COMMIT")) << statement;
+    session_.run_statements(
+        "ALTER TABLE events ALTER id SET DEFAULT nextval('ids'); DROP SEQUENCE new_ids");
+    generate_values(session_, 4);
+  }
+}
+
 TEST_F(SequenceCacheTest, UnknownOutcomeOfAReservationIsNotThatOfItsTransaction) {
   simulation::SimulatedCluster& cluster = writer_.get_volume().get_cluster();
   const auto filter = cluster.add_filter([](const simulation::Envelope& envelope) {
