@@ -29,13 +29,18 @@ Result<ConnectionState> CommandLoop::run() {
     TRY(serve_message(message));
     reader_.release_memory();
     // Only a read can time out.
-    if (!reader_.has_pending_input() && !session_.get_idle_timeout()) return ConnectionState::kIdle;
+    if (!reader_.has_pending_input() && !get_idle_timeout()) return ConnectionState::kIdle;
   }
+}
+
+// As in PostgreSQL, a connection is not idle between a failed request and its Sync.
+std::optional<IdleTimeout> CommandLoop::get_idle_timeout() const {
+  return is_skipping_to_sync_ ? std::nullopt : session_.get_idle_timeout();
 }
 
 Result<Message> CommandLoop::wait_for_message() {
   session_.prefetch_state();
-  if (std::optional<IdleTimeout> timeout = session_.get_idle_timeout()) {
+  if (std::optional<IdleTimeout> timeout = get_idle_timeout()) {
     reader_.set_deadline(timeout->duration, std::move(timeout->error));
   }
   Result<Message> message = reader_.peek_message(0);

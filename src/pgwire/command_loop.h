@@ -36,6 +36,7 @@ class CommandLoop {
     BatchEnd end;
   };
 
+  [[nodiscard]] std::optional<IdleTimeout> get_idle_timeout() const;
   Result<Message> wait_for_message();
   Result<void> serve_message(Message message);
   Result<void> serve_query(std::string_view body);

@@ -106,6 +106,17 @@ TEST(ServerTest, ClosesAConnectionThatIsIdleInATransaction) {
   EXPECT_EQ(client.exchange(""), "E(FATAL 25P03)");
 }
 
+TEST(ServerTest, IdleTimeoutStartsAtTheSyncAfterAFailedRequest) {
+  TestServer server;
+  TestClient client = server.connect();
+  client.run_query("SET idle_session_timeout = '1s'");
+  EXPECT_THAT(client.exchange(encode_parse("", "TABLE missing") + kFlush), HasSubstr("42P01"));
+  server.loop.advance(10s);
+  EXPECT_EQ(client.exchange(kSync), "Z(I)");
+  server.loop.advance(1s);
+  EXPECT_EQ(client.exchange(""), "E(FATAL 57P05)");
+}
+
 TEST(ServerTest, ShutdownEndsConnectionsAndAcknowledgesAStartedCommit) {
   TestServer server;
   TestClient idle = server.connect();
