@@ -5,6 +5,7 @@
 #include "runtime/background.h"
 #include "sql/binder/coercion.h"
 #include "sql/binder/collation.h"
+#include "sql/binder/extracted_calls.h"
 #include "sql/plan/vector_operations.h"
 #include "types/comparison.h"
 
@@ -131,6 +132,7 @@ std::optional<Type> find_list_type(const Expression& subject,
 
 bool is_outer_column(const Scope& scope, plan::Slot slot) {
   for (const Scope* outer = scope.parent; outer != nullptr; outer = outer->parent) {
+    if (outer->calls != nullptr && outer->calls->has_group_result({slot})) return true;
     for (const ScopeTable& table : outer->tables) {
       if (find_column(table, slot) != nullptr) return true;
     }

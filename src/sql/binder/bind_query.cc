@@ -16,8 +16,9 @@ Result<BoundQuery> bind_values(StatementState& state, const Scope& outer,
   TRY(check_row_lengths(values));
   BoundQuery result{.first_slot = state.get_next_slot()};
   plan::ValuesScan scan;
+  const Scope scope{.parent = &outer};
   for (const std::vector<ast::Expression>& row : values.rows) {
-    scan.rows.push_back(TRY(bind_expressions({state, outer, "VALUES"}, row)));
+    scan.rows.push_back(TRY(bind_expressions({state, scope, "VALUES"}, row)));
   }
   for (std::size_t index = 0; index < values.rows[0].size(); ++index) {
     std::vector<Expression*> cells;

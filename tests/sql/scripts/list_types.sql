@@ -6,6 +6,9 @@ SELECT (SELECT day IN (o.moment, '2026-01-01 12:00') FROM rates) FROM rates o;
 SELECT (SELECT ratio IN (o.amount, 0.1) FROM rates) FROM rates o;
 SELECT (SELECT id IN (o.amount, '1.0', '3') FROM rates) FROM rates o;
 SELECT l.* FROM rates o, LATERAL (SELECT ratio IN (o.amount, 0.1) FROM rates) l;
+SELECT l.* FROM rates o, LATERAL (VALUES (0.1::real IN (o.amount, 0.1))) l;
+SELECT (SELECT 0.1::real IN (max(o.amount), 0.1)) FROM rates o;
+SELECT (VALUES (0.1::real IN (max(o.amount), 0.1))), (VALUES (sum(o.id))) FROM rates o;
 
 -- Those of the same query do not.
 SELECT day IN (moment, '2026-01-01 12:00'), ratio IN (amount, 0.1) FROM rates;
