@@ -200,12 +200,16 @@ bool names_table(const SessionContext& context, const ast::QualifiedName& name, 
              .value_or(0) == table_id;
 }
 
+template <typename Action>
+bool has_action(const ast::AlterTable& statement) {
+  return std::ranges::any_of(statement.actions, [](const ast::TableAction& action) {
+    return std::holds_alternative<Action>(action);
+  });
+}
+
 bool changes_column_type(const SessionContext& context, const ast::AlterTable& statement,
                          ForeignKeyReference constraint) {
-  return std::ranges::any_of(statement.actions,
-                             [](const ast::TableAction& action) {
-                               return std::holds_alternative<ast::SetColumnType>(action);
-                             }) &&
+  return has_action<ast::SetColumnType>(statement) &&
          (names_table(context, statement.table, constraint.table->id) ||
           names_table(context, statement.table, constraint.foreign_key->parent_table_id));
 }
@@ -220,15 +224,26 @@ bool drops_constraint(const SessionContext& context, const ast::AlterTable& stat
          names_table(context, statement.table, constraint.table->id);
 }
 
-// Returns whether statement names the table whose change has caused check.
-bool truncates_changed_table(const SessionContext& context, const ast::Truncate& statement,
-                             const DeferredCheck& check, const ForeignKey& foreign_key) {
+// Returns the tables that statement truncates or drops, or of which it drops a column.
+std::span<const ast::QualifiedName> list_removal_targets(const ast::DdlStatement& statement) {
+  if (const auto* truncation = std::get_if<ast::Truncate>(&statement.body))
+    return truncation->tables;
+  const auto* drop = std::get_if<ast::DropObjects>(&statement.body);
+  if (drop != nullptr && drop->kind == ast::ObjectKind::kTable) return drop->names;
+  const auto* alteration = std::get_if<ast::AlterTable>(&statement.body);
+  if (alteration != nullptr && has_action<ast::DropColumn>(*alteration))
+    return {&alteration->table, 1};
+  return {};
+}
+
+// Returns whether names has the table whose change has caused check.
+bool names_changed_table(const SessionContext& context, std::span<const ast::QualifiedName> names,
+                         const DeferredCheck& check, const ForeignKey& foreign_key) {
   const ObjectId table_id = ForeignKeyEvent{.kind = check.kind}.is_parent_change()
                                 ? foreign_key.parent_table_id
                                 : check.table_id;
-  return std::ranges::any_of(statement.tables, [&](const ast::QualifiedName& name) {
-    return names_table(context, name, table_id);
-  });
+  return std::ranges::any_of(
+      names, [&](const ast::QualifiedName& name) { return names_table(context, name, table_id); });
 }
 
 }  // namespace
@@ -264,8 +279,8 @@ Result<void> run_deferred_checks(SessionContext& context, bool is_commit) {
 
 Result<void> check_no_deferred_keys(SessionContext& context, const ast::DdlStatement& statement) {
   const auto* alteration = std::get_if<ast::AlterTable>(&statement.body);
-  const auto* truncation = std::get_if<ast::Truncate>(&statement.body);
-  if (alteration == nullptr && truncation == nullptr) return {};
+  const std::span<const ast::QualifiedName> targets = list_removal_targets(statement);
+  if (alteration == nullptr && targets.empty()) return {};
   const DeferredChecks& checks = context.transaction_state.execution.deferred_checks;
   return checks.visit_checks(context, [&](const DeferredCheck& check) -> Result<void> {
     const std::optional<ForeignKeyReference> constraint = find_constraint(*context.catalog, check);
@@ -278,8 +293,8 @@ Result<void> check_no_deferred_keys(SessionContext& context, const ast::DdlState
                         alteration->table.name, foreign_key.name);
     }
     const bool discards_check =
-        alteration != nullptr ? drops_constraint(context, *alteration, *constraint)
-                              : truncates_changed_table(context, *truncation, check, foreign_key);
+        (alteration != nullptr && drops_constraint(context, *alteration, *constraint)) ||
+        names_changed_table(context, targets, check, foreign_key);
     if (!discards_check) return {};
     // checks includes those that SET CONSTRAINTS has already run, so only a violation is pending.
     const auto restore_mode = validate_reads(context);

@@ -14,7 +14,8 @@ Result<void> enforce_foreign_keys(SessionContext& context);
 Result<void> run_deferred_checks(SessionContext& context, bool is_commit);
 
 // Fails with kObjectInUse if statement could change the type of a key in deferred_checks, or
-// if it drops the constraint or truncates the table of a check that would fail.
+// if it removes the constraint of a check that would fail, or its changed table, the rows of that
+// table or one of its columns.
 Result<void> check_no_deferred_keys(SessionContext& context, const ast::DdlStatement& statement);
 
 }  // namespace quorate
