@@ -89,8 +89,8 @@ Result<void> StatementExecutor::plan_portal(Portal& portal) {
   return {};
 }
 
-Result<bool> StatementExecutor::try_defer_portal(Portal& portal) {
-  portal.plan = TRY(transactions_.begin_query(*portal.statement));
+Result<bool> StatementExecutor::try_defer_portal(Portal& portal, bool may_change_columns) {
+  portal.plan = TRY(transactions_.begin_query(*portal.statement, may_change_columns));
   portal.columns = get_result_columns(portal.plan->plan);
   const Plan& plan = *portal.plan->plan;
   // A rollback to a later savepoint would release the row locks of a deferred query.

@@ -36,7 +36,7 @@ class StatementExecutor {
 
   // Call at the Bind or DECLARE of a query. If it can have side effects, only takes its snapshot
   // and returns true. Each later fetch then reads the state at this call.
-  Result<bool> try_defer_portal(Portal& portal);
+  Result<bool> try_defer_portal(Portal& portal, bool may_change_columns = false);
 
   // Executes the statement of portal, up to its first row. is_standalone says that the statement is
   // the whole transaction.

@@ -16,12 +16,24 @@ CommandTag make_counted_tag(std::string_view name, std::uint64_t count) {
   return {.name = name, .count = CommandTag::Count::kFixed, .fixed_count = count};
 }
 
+bool may_drop_constraint(const ast::DdlStatement& statement) {
+  const auto* alteration = std::get_if<ast::AlterTable>(&statement.body);
+  if (alteration == nullptr) return std::holds_alternative<ast::DropObjects>(statement.body);
+  return std::ranges::any_of(alteration->actions, [](const ast::TableAction& action) {
+    return std::holds_alternative<ast::DropConstraint>(action) ||
+           std::holds_alternative<ast::DropColumn>(action);
+  });
+}
+
 }  // namespace
 
 Result<CommandTag> StatementExecutor::execute_utility(const ast::DdlStatement& statement,
                                                       Portal& portal) {
   TRY(prepare_write(statement.tag));
   TRY(check_no_deferred_keys(context_, statement));
+  // The commit does not repeat the scan of a constraint that no longer exists.
+  if (context_.settings.is_serializable() && may_drop_constraint(statement))
+    context_.used_trees.lock_schema_scans();
   DdlResult result =
       TRY(execute_ddl(statement, {portal.statement->get_parameter_types(), portal.parameters},
                       context_, context_.get_catalog(), is_standalone_));
@@ -185,6 +197,11 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::Discard& statem
   }
   context_.sequences.discard_values();
   context_.settings.reset_all();
+  // As in PostgreSQL, a later error of the pipeline does not undo the reset. The transaction
+  // continues, so it keeps its modes.
+  const Settings::Snapshot settings = context_.settings.get_snapshot();
+  context_.settings.commit();
+  context_.settings.restore_snapshot(settings);
   statements_.remove_named_statements();
   if (SessionLocks* locks = context_.find_locks()) locks->release_session_locks();
   portals_.close_named_portals();
@@ -205,7 +222,8 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::DeclareCursor& 
       TRY(portals_.create_portal(statement.name, portal.statement));
   cursor->creation_time = context_.evaluation.statement_timestamp;
   cursor->parameters = portal.parameters;
-  if (statement.is_holdable || !TRY(try_defer_portal(*cursor))) {
+  if (statement.is_holdable) TRY(plan_portal(*cursor));
+  if (statement.is_holdable || !TRY(try_defer_portal(*cursor, /*may_change_columns=*/true))) {
     cursor->tag = TRY(start_query(cursor->statement, cursor->parameters, *cursor));
   }
   if (statement.is_holdable) {
