@@ -31,3 +31,7 @@ None.
 `tests/known_issues/queue_workers_stall_on_shared_counter.py`
 
 On an overloaded machine, 1 of 6 runs still had a wait of 1.2 s. The script is therefore an expected failure.
+
+A later attempt did not reproduce that wait. In 12 s, the longest was 0.14 s, and 0.30 s on one core that four busy loops
+shared. During the latter, other workers kept committing, so it was a wait behind their turns. The script's limit also
+counts a stall of the machine. No deterministic replacement was written.
