@@ -98,6 +98,8 @@ struct TransactionState {
   std::optional<MonotonicTime> commit_start;
   // The schema proposals of all executions.
   std::vector<std::string> proposal_ids;
+  // The first committed catalog that the transaction block has seen, if only in a Parse.
+  std::shared_ptr<const Catalog> first_catalog;
   SequenceLog sequence_log;
   ReplayLog replay_log;
   ExecutionState execution;

@@ -39,6 +39,12 @@ Result<void> ignore_cancellation(Result<void> result) {
   return result;
 }
 
+void record_first_catalog(SessionContext& context) {
+  TransactionState& state = context.transaction_state;
+  if (state.status == TransactionStatus::kInBlock && !state.first_catalog)
+    state.first_catalog = context.get_catalog();
+}
+
 Failure make_no_block_error(std::string_view command) {
   return make_error(ErrorCode::kNoActiveSqlTransaction, "{} can only be used in transaction blocks",
                     command);
@@ -256,6 +262,7 @@ Result<void> TransactionController::refresh_catalog() {
     return begin_statement(StatementKind::kRead);
   }
   context_.set_catalog(TRY(context_.shared.catalogs.get_catalog(*transaction)));
+  record_first_catalog(context_);
   return {};
 }
 
@@ -451,6 +458,7 @@ TransactionOptions TransactionController::get_options() const {
 Result<void> TransactionController::attach_transaction(Transaction& transaction) {
   context_.transaction = &transaction;
   context_.set_catalog(TRY(context_.shared.catalogs.get_catalog(transaction)));
+  record_first_catalog(context_);
   state_.execution.snapshot_catalog = context_.get_catalog();
   state_.execution.snapshot_schema_version = transaction.get_schema_version();
   state_.execution.newest_catalog = {context_.get_catalog(), transaction.get_schema_version()};
