@@ -15,7 +15,8 @@ Not established. The duration fits 100 re-executions of 2 ms.
 
 ## Fix
 
-None.
+None. Synchronizing with the other writers before each re-execution after the 16th did not help, so an outdated base
+version is probably not the cause.
 
 ## Cost
 
