@@ -99,8 +99,11 @@ Result<void> Authenticator::authenticate(SessionOptions& options, MessageReader&
   options.role_id = role.id;
   options.is_superuser = role.is_superuser;
   options.superuser_name = superuser_.name;
-  add_authentication(writer, AuthenticationCode::kOk, {});
   return {};
+}
+
+void add_authentication_ok(MessageWriter& writer) {
+  add_authentication(writer, AuthenticationCode::kOk, {});
 }
 
 Result<RoleSchema> Authenticator::find_role(const std::string& user_name) const {

@@ -17,8 +17,8 @@ class Authenticator {
   Authenticator(Database& database, const std::string& superuser_name,
                 std::string_view superuser_password, std::string_view cluster_secret);
 
-  // Runs the SASL exchange for options.user_name, sets the role in options, and leaves
-  // AuthenticationOk in writer. An unknown user and a wrong password look alike to the client.
+  // Runs the SASL exchange for options.user_name, and sets the role in options. The caller adds
+  // AuthenticationOk. An unknown user and a wrong password look alike to the client.
   Result<void> authenticate(SessionOptions& options, MessageReader& reader,
                             MessageWriter& writer) const;
 
@@ -31,5 +31,7 @@ class Authenticator {
   std::string salt_key_;
   RoleSchema superuser_;
 };
+
+void add_authentication_ok(MessageWriter& writer);
 
 }  // namespace quorate::pgwire

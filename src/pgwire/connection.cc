@@ -97,10 +97,21 @@ Result<ConnectionState> Connection::serve_startup() {
   TRY(login);
   reader_.clear_deadline();
   reader_.allow_large_messages();
-  return start_session(std::move(options));
+  // After kUnavailable, libpq tries its next host only if it has not received AuthenticationOk.
+  writer_.begin_withholding();
+  add_authentication_ok(writer_);
+  Result<void> started = start_session(std::move(options));
+  if (!started && started.error()->code == ErrorCode::kUnavailable) {
+    writer_.discard_withheld_output();
+  }
+  writer_.end_withholding();
+  TRY(std::move(started));
+  CommandLoop& commands = commands_.emplace(reader_, writer_, copy_transfer_, *session_);
+  TRY(commands.send_ready_for_query());
+  return commands.run();
 }
 
-Result<ConnectionState> Connection::start_session(SessionOptions options) {
+Result<void> Connection::start_session(SessionOptions options) {
   if (options.database_name != environment_.database_name) {
     Failure failure = make_error(ErrorCode::kInvalidCatalogName, "database \"{}\" does not exist",
                                  options.database_name);
@@ -120,9 +131,7 @@ Result<ConnectionState> Connection::start_session(SessionOptions options) {
     append_big_endian(cancel_key_.process_id, output);
     output.append(cancel_key_.secret);
   });
-  CommandLoop& commands = commands_.emplace(reader_, writer_, copy_transfer_, *session_);
-  TRY(commands.send_ready_for_query());
-  return commands.run();
+  return {};
 }
 
 void Connection::end_session() {

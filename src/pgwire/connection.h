@@ -47,7 +47,7 @@ class Connection {
 
  private:
   Result<ConnectionState> serve_startup();
-  Result<ConnectionState> start_session(SessionOptions options);
+  Result<void> start_session(SessionOptions options);
   void end_session();
 
   ConnectionEnvironment& environment_;

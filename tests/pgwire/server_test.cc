@@ -29,6 +29,13 @@ TEST(ServerTest, ListensOnlyWhileTransactionsAreAvailable) {
   EXPECT_EQ(client.run_query("INSERT INTO parcels VALUES (1)"), "C(INSERT 0 1) Z(I)");
 }
 
+TEST(ServerTest, ReportsUnavailabilityInsteadOfAuthenticationOk) {
+  TestServer server;
+  TestClient client = server.open_socket();
+  server.transactions.is_unavailable = true;
+  EXPECT_EQ(client.log_in(), "R(12) E(FATAL 57P03)");
+}
+
 TEST(ServerTest, RefusesSessionsBeyondTheLimit) {
   ServerOptions options = kTestOptions;
   options.max_connections = 2;
