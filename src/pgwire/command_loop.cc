@@ -92,7 +92,7 @@ Result<CommandLoop::Batch> CommandLoop::read_batch() {
   // A Flush ends the batch only if the client may be waiting for it, so a transaction whose Sync
   // has also arrived remains one-shot.
   bool has_flush = false;
-  while (size < kMaxBatchBytes && (!has_flush || reader_.has_message(size))) {
+  while (size < kMaxBatchBytes && (!has_flush || reader_.poll_message(size))) {
     const Message message = TRY(reader_.peek_message(size));
     if (!belongs_to_batch(message.type)) break;
     size += message.get_wire_size();

@@ -62,9 +62,20 @@ Result<Message> MessageReader::peek_message(std::size_t offset) {
   return take_message(input);
 }
 
-bool MessageReader::has_message(std::size_t offset) const {
-  const std::string_view input = get_pending_input().substr(offset);
-  return input.size() >= Message::kHeaderBytes && input.size() > load_length(input);
+bool MessageReader::poll_message(std::size_t offset) {
+  while (true) {
+    const std::string_view input = get_pending_input().substr(offset);
+    if (input.size() >= Message::kHeaderBytes) {
+      if (input.size() > load_length(input)) return true;
+      if (!validate_header(input)) return false;
+    }
+    make_room();
+    // The next read reports a failure of the stream again.
+    const std::size_t byte_count =
+        stream_.read(std::span(buffer_).subspan(end_), Duration::zero()).value_or(0);
+    if (byte_count == 0) return false;
+    end_ += byte_count;
+  }
 }
 
 std::string_view MessageReader::consume(std::size_t size) {

@@ -50,8 +50,9 @@ class MessageReader {
   // Waits for the message that starts offset bytes into the unconsumed input, and leaves it there.
   Result<Message> peek_message(std::size_t offset);
 
-  // Returns whether peek_message(offset) can return without waiting.
-  [[nodiscard]] bool has_message(std::size_t offset) const;
+  // Reads input that has already arrived. Returns whether peek_message(offset) can then return
+  // without waiting.
+  [[nodiscard]] bool poll_message(std::size_t offset);
 
   // Consumes and returns size bytes that were peeked.
   std::string_view consume(std::size_t size);

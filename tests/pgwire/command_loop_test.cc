@@ -53,6 +53,20 @@ TEST_F(CommandLoopTest, AFlushWhoseSyncHasArrivedKeepsThePipelineOneShot) {
             kTwoInserts);
 }
 
+TEST_F(CommandLoopTest, AFlushFindsASyncBeyondTheReadBuffer) {
+  server_.transactions.forced_conflict_count = 1;
+  const std::string label(100'000, 'x');
+  EXPECT_EQ(client_.exchange(encode_insert(1) + kFlush + encode_insert(2, label) + kSync),
+            kTwoInserts);
+}
+
+TEST_F(CommandLoopTest, AFlushDoesNotWaitForAnIncompleteMessage) {
+  const std::string insert = encode_insert(2, std::string(100'000, 'x'));
+  EXPECT_EQ(client_.exchange(encode_insert(1) + kFlush + insert.substr(0, 50'000)),
+            "2 D(1) C(INSERT 0 1)");
+  EXPECT_EQ(client_.exchange(insert.substr(50'000) + kSync), "2 D(2) C(INSERT 0 1) Z(I)");
+}
+
 TEST_F(CommandLoopTest, AFlushSendsResultsAndMakesThePipelineInteractive) {
   server_.transactions.forced_conflict_count = 1;
   EXPECT_EQ(client_.exchange(encode_insert(1) + kFlush), "2 D(1) C(INSERT 0 1)");

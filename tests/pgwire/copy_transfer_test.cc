@@ -87,6 +87,15 @@ TEST_F(CopyTransferTest, AnExtendedCopyCommitsOnlyAtTheSyncAfterItsData) {
   EXPECT_THAT(observer.run_query("TABLE parcels"), HasSubstr("C(SELECT 1)"));
 }
 
+TEST_F(CopyTransferTest, ACancelEndsABufferingCopyAtItsNextMessage) {
+  EXPECT_EQ(client_.run_query(kCopyIn), "G(text 2)");
+  server_.open_socket().send(encode_packet(kCancelCode, client_.get_cancel_key()));
+  EXPECT_EQ(client_.exchange(encode_message('d', "1\ta\n")), "E(57014) Z(I)");
+  client_.send(kCopyDone);
+  EXPECT_EQ(client_.run_query(kCopyIn), "G(text 2)");
+  EXPECT_EQ(client_.exchange(encode_message('d', "1\ta\n") + kCopyDone), "C(COPY 1) Z(I)");
+}
+
 TEST_F(CopyTransferTest, DataIsNotStoredInOtherColumnsAfterASchemaChange) {
   EXPECT_EQ(client_.run_query(kCopyIn), "G(text 2)");
   server_.connect().run_query("ALTER TABLE parcels DROP label, ADD sender text");

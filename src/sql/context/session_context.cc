@@ -132,9 +132,15 @@ Result<void> SessionContext::check_writable(std::string_view command) const {
 }
 
 void SessionContext::set_interrupt(const std::optional<Error>& error) {
+  interrupt_ = error;
   runner->set_interrupt(error);
   independent_runner->set_interrupt(error);
   if (error && locks_) locks_->wake_waiter();
+}
+
+Result<void> SessionContext::check_session_interrupt() const {
+  if (interrupt_) return Failure(*interrupt_);
+  return {};
 }
 
 }  // namespace quorate

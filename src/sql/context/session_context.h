@@ -111,6 +111,8 @@ class SessionContext final : public StatementContext {
 
   // Applies to both runners.
   void set_interrupt(const std::optional<Error>& error);
+  // For work outside a transaction. Fails with the error that set_interrupt has set.
+  [[nodiscard]] Result<void> check_session_interrupt() const;
 
   SharedState& shared;
   ResultSink& sink;
@@ -134,6 +136,7 @@ class SessionContext final : public StatementContext {
   std::unique_ptr<SessionLocks> locks_;
   CatalogNameResolver name_resolver_{*this};
   std::uint64_t next_id_number_ = 0;
+  std::optional<Error> interrupt_;
 };
 
 }  // namespace quorate

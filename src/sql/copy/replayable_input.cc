@@ -8,9 +8,10 @@ constexpr std::size_t kBlockBytes = std::size_t{64} * 1024;
 
 }  // namespace
 
-Result<bool> ReplayableInput::buffer_input(std::size_t max_bytes) {
-  for (std::size_t size = 0; size <= max_bytes;) {
+Result<bool> ReplayableInput::buffer_input(absl::FunctionRef<Result<void>()> check_for_interrupt) {
+  for (std::size_t size = 0; size <= kMaxReplayableCopyBytes;) {
     const std::optional<std::string_view> chunk = TRY(source_.read_chunk());
+    TRY(check_for_interrupt());
     if (!chunk) {
       has_source_ended_ = true;
       break;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstddef>
 #include <optional>
 #include <string>
@@ -19,8 +21,9 @@ class ReplayableInput final : public ChunkSource {
  public:
   explicit ReplayableInput(ChunkSource& source) : source_(source) {}
 
-  // Buffers input until it ends or exceeds max_bytes. Returns whether it has ended.
-  Result<bool> buffer_input(std::size_t max_bytes = kMaxReplayableCopyBytes);
+  // Buffers input until it ends or exceeds kMaxReplayableCopyBytes. Returns whether it has ended.
+  // Calls check_for_interrupt after each chunk.
+  Result<bool> buffer_input(absl::FunctionRef<Result<void>()> check_for_interrupt);
 
   // Starts again at the first byte. Requires that nothing beyond the buffer has been read.
   void rewind() { next_block_index_ = 0; }

@@ -316,9 +316,10 @@ Result<std::uint64_t> StatementExecutor::execute_copy_in(const ast::CopyStatemen
     row_count = TRY(execute_copy_from(plan, context_, input));
     return enforce_foreign_keys(context_);
   };
+  const auto check_for_interrupt = [&] { return context_.check_session_interrupt(); };
   // A query that has started at its Bind has made the transaction interactive.
   const bool is_one_shot = is_standalone_ && !transactions_.has_snapshot() &&
-                           TRY(input.buffer_input()) &&
+                           TRY(input.buffer_input(check_for_interrupt)) &&
                            (!portal.commits_at_sync || TRY(channel.is_followed_by_sync()));
   TRY(is_one_shot ? transactions_.run_one_shot(insert_rows) : insert_rows());
   return row_count;
