@@ -1,4 +1,4 @@
-# An `IN` list had the wrong type in `VALUES` and with an aggregate (partly open)
+# An `IN` list had the wrong type in `VALUES` and with an aggregate
 
 ## Found by
 
@@ -15,8 +15,8 @@ PostgreSQL 15 it is true.
 
 ## Fix
 
-`VALUES` has a scope, and the aggregates of enclosing queries count as their columns. **Open, not attempted:** an
-aggregate or window function of the same query that reads no column, such as `count(*)`.
+`VALUES` has a scope, and the aggregates of enclosing queries count as their columns. An aggregate, window or
+set-returning function of the same query counts as a constant if its arguments read no column, as with `count(*)`.
 
 ## Cost
 
@@ -24,4 +24,4 @@ None.
 
 ## Test
 
-`tests/sql/scripts/list_types.sql`. `tests/known_issues/in_list_ignores_type_of_count.py` is expected to fail.
+`tests/sql/scripts/list_types.sql`.

@@ -1,4 +1,4 @@
-# A view's `regtype::text` ignores `search_path` (open)
+# A view's `regtype::text` ignored `search_path`
 
 ## Found by
 
@@ -6,16 +6,17 @@ A lead of an independent model tester.
 
 ## Symptom
 
-It qualifies a visible type outside `public`, and never one in `public`.
+It qualified a visible type outside `public`, and never one in `public`.
 
 ## Cause
 
-From reading: the cast counts as immutable in `is_text_format_stable`, so it is evaluated with the search path of
-stored SQL.
+The cast counts as immutable, so that of a constant was evaluated during binding, with the search path of stored
+SQL.
 
 ## Fix
 
-Not attempted. A stable cast would need a check that stored indexes and generated columns with it still load.
+In a view, a call with a `regtype` argument is left to the executor. The cast stays immutable, so stored indexes and
+generated columns keep their values, and their backups still load. Defaults and constraints are unchanged too.
 
 ## Cost
 
@@ -23,4 +24,4 @@ None.
 
 ## Test
 
-`tests/known_issues/view_formats_regtype_for_other_path.py` is expected to fail.
+`tests/regressions/view_formats_regtype_for_other_path.py`.

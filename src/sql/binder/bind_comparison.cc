@@ -140,14 +140,38 @@ bool is_outer_column(const Scope& scope, plan::Slot slot) {
   return false;
 }
 
-// As in PostgreSQL, the elements that read only columns of enclosing queries get the same type as
-// those that read none.
+// Returns whether expression reads no column of the query that has scope, not even in the arguments
+// of an aggregate, window or set-returning function.
+bool is_free_of_own_columns(const Scope& scope, const Expression& expression) {
+  const auto is_free = [&](const Expression& input) {
+    return is_free_of_own_columns(scope, input);
+  };
+  return std::ranges::all_of(get_read_slots(expression), [&](plan::Slot slot) {
+    if (is_outer_column(scope, slot)) return true;
+    if (scope.calls == nullptr) return false;
+    const auto is_free_call = [&](const plan::AggregateCall& call) {
+      return call.slot == slot && std::ranges::all_of(call.arguments, is_free) &&
+             std::ranges::all_of(call.sort_values, is_free) &&
+             (!call.filter || is_free(*call.filter));
+    };
+    const auto has_free_call = [&](const WindowGroup& group) {
+      return std::ranges::any_of(group.calls, is_free_call, &plan::WindowCall::call);
+    };
+    const auto is_free_set_function = [&](const plan::SetFunctionCall& call) {
+      return call.first_slot == slot && std::ranges::all_of(call.arguments, is_free);
+    };
+    return std::ranges::any_of(scope.calls->aggregates, is_free_call) ||
+           std::ranges::any_of(scope.calls->windows, has_free_call) ||
+           std::ranges::any_of(scope.calls->set_functions, is_free_set_function);
+  });
+}
+
+// As in PostgreSQL, the elements that read no column of their own query get the same type as
+// constants.
 Result<void> unify_outer_elements(const Clause& clause, const Expression& subject,
                                   std::vector<Expression>& list) {
   const auto is_outer_or_constant = [&](const Expression& element) {
-    return std::ranges::all_of(get_read_slots(element), [&](plan::Slot slot) {
-      return is_outer_column(clause.scope, slot);
-    });
+    return is_free_of_own_columns(clause.scope, element);
   };
   if (std::ranges::none_of(list, [&](const Expression& element) {
         return !get_read_slots(element).empty() && is_outer_or_constant(element);

@@ -26,6 +26,14 @@ void fold_call(StatementState& state, const Function& function, Expression& call
       !std::ranges::all_of(call.operands, is_constant)) {
     return;
   }
+  // The text of a regtype depends on the search path, which is not the reader's while a view is
+  // bound. The cast counts as immutable, because stored indexes can contain it.
+  if (state.current_view != nullptr &&
+      std::ranges::any_of(call.operands, [](const Expression& operand) {
+        return get_scalar_type(operand.type.id) == TypeId::kRegtype;
+      })) {
+    return;
+  }
   std::vector<Value> arguments;
   arguments.reserve(call.operands.size());
   for (const Expression& operand : call.operands) {

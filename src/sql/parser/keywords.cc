@@ -100,6 +100,20 @@ std::string replace_string_literals(std::string_view statement,
   return replace_string_tokens(statement, replacements);
 }
 
+std::map<int, std::string_view> find_multiline_escape_strings(std::string_view statement) {
+  std::vector<Token> tokens;
+  call_in_background_if(statement.size() > kMaxForegroundTextBytes,
+                        [&] { tokens = scan_tokens(statement); });
+  std::map<int, std::string_view> literals;
+  for (const auto& [kind, text] : tokens) {
+    if (kind == PG_QUERY__TOKEN__SCONST && absl::ascii_tolower(text.front()) == 'e' &&
+        text.find('\n') != std::string_view::npos) {
+      literals.emplace(static_cast<int>(text.data() - statement.data()) + 1, text);
+    }
+  }
+  return literals;
+}
+
 std::string qualify_names(std::string_view statement,
                           const std::map<int, std::string>& namespace_names) {
   std::vector<Token> tokens;

@@ -30,6 +30,10 @@ struct SplitText {
 [[nodiscard]] std::string replace_string_literals(std::string_view statement,
                                                   const std::map<int, std::string>& values);
 
+// Returns the text of each E'' literal that spans several lines, by its position.
+[[nodiscard]] std::map<int, std::string_view> find_multiline_escape_strings(
+    std::string_view statement);
+
 // Returns statement with a qualifier before each name that has none yet, and whose position is a
 // key of namespace_names.
 [[nodiscard]] std::string qualify_names(std::string_view statement,

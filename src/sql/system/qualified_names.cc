@@ -159,6 +159,11 @@ Result<std::string> format_view_query(StatementContext& context, const ViewSchem
     if (literal.relation_id == 0) continue;
     literals[position] = format_relation_id(*context.catalog, literal.relation_id);
   }
+  // psql would read the continuation of such a literal as a string without escapes.
+  for (const auto& [position, text] : find_multiline_escape_strings(sql)) {
+    const ast::Expression expression = TRY(parse_expression(text));
+    literals.try_emplace(position, std::get<ast::Literal>(expression.node).text);
+  }
   sql = replace_string_literals(sql, literals);
   // The text can end in a comment.
   if (sql.find("--") != std::string::npos) sql += '\n';

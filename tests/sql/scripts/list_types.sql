@@ -14,3 +14,12 @@ SELECT (VALUES (0.1::real IN (max(o.amount), 0.1))), (VALUES (sum(o.id))) FROM r
 SELECT day IN (moment, '2026-01-01 12:00'), ratio IN (amount, 0.1) FROM rates;
 SELECT count(*) FROM rates a JOIN rates b ON b.ratio IN (a.amount, 0.1);
 SELECT max(ratio) IN (max(amount), 0.1) FROM rates;
+
+-- A call of the same query takes part unless its arguments read a column.
+SELECT 0.1::real IN (count(*) / 10.0, 7), 0.1::real IN (sum(0.1), 7) FROM rates;
+SELECT 0.1::real IN (count(id) / 10.0, 7), 0.1::real IN (sum(0.1) FILTER (WHERE id = 1), 7) FROM rates;
+SELECT 0.1::real IN (sum(0.1 ORDER BY id), 7), 0.1::real NOT IN (sum(0.1), sum(0.2)) FROM rates;
+SELECT 0.1::real IN (rank() OVER (ORDER BY id) / 10.0, 7), 0.1::real IN (sum(id) OVER () / 10.0, 7) FROM rates;
+SELECT 0.1::real IN (sum(count(*)) OVER () / 10.0, 7), 0.1::real IN (sum(count(id)) OVER () / 10.0, 7) FROM rates;
+SELECT 0.1::real IN (generate_series(1, 2) / 10.0, 7) FROM rates;
+SELECT id FROM rates GROUP BY id HAVING 0.1::real IN (count(*) / 10.0, 7) AND id IN (count(*), '5');
