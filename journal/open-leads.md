@@ -27,16 +27,13 @@ related bug. The confirmed open bugs are the README's [known issues](../README.m
 | Area | Observation |
 |---|---|
 | Queries | `UPDATE ... SET pos = pos - 1` gets `23505`, depending on the scan order |
-| Queries | The type of an `IN` list differs from PostgreSQL's in `LATERAL (VALUES ...)` and with an outer aggregate |
 | Queries | `ON CONFLICT (coalesce(a, 0))` got `42P10` once. Seven variants did not reproduce it |
 | Queries | About seven `ROLLUP` or `CUBE` results with a constant key differed from PostgreSQL 15, which seemed to be wrong itself |
 | Portals | A deferred cursor over `pg_class` uses the old counter after its transaction's `RESTART`, so its `setval` is lost |
-| Clients | psycopg got `26000` with pipelines and timeouts of 2 to 10 ms. An idle timeout still runs after an error and a Flush |
+| Clients | psycopg got `26000` with pipelines and timeouts of 2 to 10 ms. |
 | Clients | A writer once lost all its connections without exiting. Any role can set `temp_file_limit` |
-| Schema | `DROP TABLE ... CASCADE` and `DROP COLUMN` are accepted while a deferred check would fail. PostgreSQL gives `55006` |
 | Locks | With replay, a lock holder's `COMMIT` stalled for 1 to 3 s. `SELECT pg_advisory_xact_lock(id) FROM t` stalled for 3 to 7 s |
-| Locks | Replayed transactions with a late advisory lock made 7 commits in 12 s, against 25 at `af8ddc8`; in another run, 5 against 166 |
-| Views | `COMMENT ON VIEW` fails a concurrent locking transaction that read the view. A view's `'e'::regtype::text` is schema-qualified |
+| Views | `COMMENT ON VIEW` fails a concurrent locking transaction that read the view. |
 | Upgrades | An empty node beside a foreign `wal/` is reported as foreign too |
 | Speed | With 8 MB caches, a fuzzer's commits exceeded 15 to 40 s at commit `9e4685c`. With 16 MB and overload, `verify --tables` took 99 s instead of 1 s |
 | Speed | A multi-column `IN` on a `UNION ALL` view scans the branches if its subquery has `LIMIT`, grouping or a subquery |
@@ -44,13 +41,15 @@ related bug. The confirmed open bugs are the README's [known issues](../README.m
 | Speed | Contended one-shot transactions with a `CACHE 1` sequence make 380 commits/s, against 2,240 at `9e4685c`. Single TPC-C transactions took 2 to 7 s on a busy machine |
 | Speed | A large one-shot upsert took 26 s, and 70 s beside schema changes. Under faults, two other requests took 30 s |
 | Dumps | An out-of-range `timestamp(0)` default of an earlier release fails the restore |
+| Dumps | `pg_dump` of a cluster that was upgraded from 0.1.0 omits its `lc_ctype` of `C` |
+| TLS | `add-node` refuses the `ca.key` of the second certificate in a `ca.crt` |
 | Storage | A paused node logged `lack committed versions` without a disk fault |
 | Upgrades | The package still has version 0.1.0 |
 
 ## From reading the code
 
 - An upgrade from 0.1.0 needs `force-restart` if two replicas lag and two WALs were truncated after their checkpoints.
-- Behind pgbouncer, a client that starts with `DateStyle=ISO` inherits another's order.
+- A worker on another writer can commit before it has applied a large producer's [duplicate of its job](new-do-nothing-passes-deleted-job.md).
 - A claimed job does not protect a later search against a child that is inserted and deleted again. Nor does an
   `UPDATE` that keeps its key, against `ON CONFLICT DO NOTHING`.
 - The first `FOR SHARE` of a table, in a migration, writes its marker to a page that row locks also write.
@@ -68,4 +67,4 @@ related bug. The confirmed open bugs are the README's [known issues](../README.m
 - `--cache-lag-ms` delays reads by only about 5 ms, because a writer then follows the log replicas. Tests with it are weaker than they seem.
 - The model lacks a repair beside a failed move. `restore --verify-only` does not read the catalog.
 - Cluster tests fail if every node stalls for seconds. Eight did in three runs, once with 20% of the CPU time stolen
-  by the host. The cause of those stalls was not established. In one, a logical restore ended at its first `57P03`.
+  by the host. The cause of those stalls was not established; see [the test failures](tests-that-failed-under-asan.md).
