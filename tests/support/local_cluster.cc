@@ -3,7 +3,9 @@
 #include <absl/strings/ascii.h>
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <poll.h>
 #include <spawn.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <array>
@@ -12,13 +14,13 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/cluster/cluster_directory.h"
-#include "tests/support/wait.h"
 
 namespace quorate {
 namespace {
 
 constexpr std::size_t kLogExcerptBytes = 2000;
 constexpr std::size_t kReportExcerptBytes = 6000;
+constexpr int kExitTimeoutMs = 60'000;
 
 // redirections maps the child's descriptors to the caller's.
 pid_t spawn_process(std::vector<std::string> arguments, const std::map<int, int>& redirections) {
@@ -180,10 +182,14 @@ Result<void> LocalCluster::signal_node(const std::string& name, int signal_numbe
 }
 
 Result<void> LocalCluster::kill_node(const std::string& name) const {
-  return retry_until_success(std::chrono::seconds(60), [&]() -> Result<void> {
-    if (!signal_node(name, SIGKILL)) return {};
-    return make_error(ErrorCode::kInternalError, "{} has not exited", name);
-  });
+  const std::optional<pid_t> pid = find_process(name);
+  if (!pid) return {};
+  // An exiting process releases its lock file before its ports, so wait for the process itself.
+  const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, *pid, 0)));
+  if (!signal_node(name, SIGKILL)) return {};
+  pollfd exit_event{.fd = process.get_number(), .events = POLLIN};
+  if (TEMP_FAILURE_RETRY(poll(&exit_event, 1, kExitTimeoutMs)) == 1) return {};
+  return make_error(ErrorCode::kInternalError, "{} has not exited", name);
 }
 
 Result<void> LocalCluster::wipe_node(const std::string& name) const {
