@@ -315,7 +315,9 @@ Result<std::optional<std::string>> RowPlacer::find_changed_key(const KeyRead& re
 
 Failure RowPlacer::record_conflict(TreeId tree, PageId page, const KeyRead* queue_read) {
   const MonitorScope lock = writer_.acquire_lock();
-  conflict_ = {{.page = page, .conflicting_slot = writer_.get_reader().find_last_writer(page)},
+  conflict_ = {{.page = page,
+                .conflicting_slot = writer_.get_reader().find_last_writer(page),
+                .speculation_author = writer_.get_pipeline().get_speculations().find_author(page)},
                tree,
                queue_read};
   return make_conflict_error("a concurrent update");

@@ -199,7 +199,8 @@ Failure Runner::make_loss_error(const Outcome& outcome) const {
       break;
   }
   const PageAccess* const access = outcome.find_lost_access();
-  const std::string conflicting_writer = writer_.get_writer_name(reason.conflicting_slot);
+  const std::string conflicting_writer = writer_.get_writer_name(
+      reason.speculation_author ? reason.speculation_author : reason.conflicting_slot);
   return make_conflict_error(
       fmt::format("concurrent update of {} on {}",
                   access != nullptr && describe_tree_ ? describe_tree_(access->tree) : "a page",

@@ -38,6 +38,8 @@ struct AbortReason {
   // Set for kPageConflict.
   PageId page = PageId::kNone;
   std::optional<Slot> conflicting_slot;
+  // The winner, if conflicting_slot is this writer's because of a speculation.
+  std::optional<Slot> speculation_author;
 };
 
 // One try at committing a write set. Once it is submitted, only CommitPipeline and its parts change

@@ -65,7 +65,9 @@ std::optional<AbortReason> CommitPipeline::validate_write_set(const WriteSet& wr
     if (access.is_private) continue;
     if (const auto* const write = undecided_.find_newest_write(access.page)) {
       if (write->page->base_version + 1 == access.base_version) continue;
-      return AbortReason{.page = access.page, .conflicting_slot = slot_};
+      return AbortReason{.page = access.page,
+                         .conflicting_slot = slot_,
+                         .speculation_author = speculations_.find_author(access.page)};
     }
     // A page that is not cached was read at a version that was already superseded.
     const CommittedPage* const newest = cache_.find_version(access.page);

@@ -38,6 +38,7 @@ class CommitPipeline final : private VoteRound::Observer {
   [[nodiscard]] const SchemaTracker& get_schema() const { return schema_; }
   [[nodiscard]] const UndecidedPages& get_undecided() const { return undecided_; }
   [[nodiscard]] Speculations& get_speculations() { return speculations_; }
+  [[nodiscard]] const Speculations& get_speculations() const { return speculations_; }
   [[nodiscard]] bool has_speculations() const { return !speculations_.is_empty(); }
 
   PageId allocate_page() { return allocator_.allocate_page(); }

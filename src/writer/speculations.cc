@@ -18,6 +18,12 @@ std::optional<PageVersion> Speculations::find_version(PageId page) const {
   return speculation->second.version;
 }
 
+std::optional<Slot> Speculations::find_author(PageId page) const {
+  const auto speculation = pages_.find(page);
+  if (speculation == pages_.end()) return std::nullopt;
+  return speculation->second.author;
+}
+
 void Speculations::start(const TurnNotice& notice) {
   const CommittedPage* const base = cache_.find_newest(notice.page);
   if (base == nullptr || !base->image->is_leaf() || notice.redo_base_version != base->version ||

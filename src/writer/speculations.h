@@ -21,6 +21,7 @@ class Speculations {
 
   [[nodiscard]] bool is_empty() const { return pages_.empty(); }
   [[nodiscard]] std::optional<PageVersion> find_version(PageId page) const;
+  [[nodiscard]] std::optional<Slot> find_author(PageId page) const;
 
   // Speculates on the version that notice announces, if its redo follows the cached version of a
   // leaf that no own attempt is using, and does not split it.

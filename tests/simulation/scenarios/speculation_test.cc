@@ -63,5 +63,30 @@ TEST_F(SpeculationScenario, IndependentChainIsNotAborted) {
   EXPECT_EQ(read_beside_speculation(local_), std::vector<std::string>{"old"});
 }
 
+TEST_F(SpeculationScenario, ConflictErrorNamesTheAuthor) {
+  commit_key(kWriterB, hot_, "key", "old");
+  run_for(500ms);
+  const auto write_key = [this](Transaction& transaction) -> Result<void> {
+    return transaction.put(hot_, "key", TRY(read_key(transaction, hot_, "key")) + "+");
+  };
+  const RuleId rule = hold<AppendRequest>({kWriterA}, kAnyNode);
+  start(kWriterA, plan_one_shot(write_key));
+  const TransactionRecord& loser =
+      start(kWriterB, plan_interactive([&](Transaction& transaction) -> Result<void> {
+              TRY(write_key(transaction));
+              sleep_fiber(20ms);
+              return {};
+            }));
+  run_for(10ms);
+  const std::uint64_t speculation_count = Probe::get_counts().at("speculation.started");
+  start(kWriterB, plan_one_shot(write_key));
+  wait_for_outcome(loser);
+  EXPECT_EQ(Probe::get_counts().at("speculation.started"), speculation_count + 1);
+  const Writer& winner = get_cluster().find_writer(kWriterA)->writer;
+  EXPECT_TRUE(loser.error_message.ends_with(" on " + winner.get_writer_name(winner.get_slot())))
+      << loser.error_message;
+  remove_rule(rule);
+}
+
 }  // namespace
 }  // namespace quorate::simulation

@@ -108,6 +108,7 @@ struct TransactionRecord {
   Time end_time = Time::max();
   Outcome outcome = Outcome::kUnknown;
   std::optional<ErrorCode> error_code;
+  std::string error_message;
   std::optional<ExecutionId> last_execution;
 
   [[nodiscard]] bool has_ended() const { return end_time != Time::max(); }

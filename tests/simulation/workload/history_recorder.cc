@@ -56,7 +56,10 @@ void HistoryRecorder::run_transaction(TransactionId id, const TransactionPlan& p
                                                : run_interactive(runner, plan.options, execute);
   record.end_time = scheduler_.get_time();
   record.outcome = get_outcome(result);
-  if (!result) record.error_code = result.error()->code;
+  if (!result) {
+    record.error_code = result.error()->code;
+    record.error_message = result.error()->message;
+  }
   if (scheduler_.prints_trace()) {
     scheduler_.print_trace(
         "transaction {} ends ({}) after {}", id, result ? "committed" : result.error()->message,
