@@ -32,7 +32,8 @@ using Verification = std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_fr
 // error.
 Verification verify_chain(SSL_CTX* context) {
   STACK_OF(X509)* chain = nullptr;
-  SSL_CTX_get0_chain_certs(context, static_cast<void*>(&chain));
+  // Asio stores the intermediate certificates as extra ones.
+  SSL_CTX_get_extra_chain_certs(context, static_cast<void*>(&chain));
   Verification verification(X509_STORE_CTX_new(), X509_STORE_CTX_free);
   if (X509_STORE_CTX_init(verification.get(), SSL_CTX_get_cert_store(context),
                           SSL_CTX_get0_certificate(context), chain) == 1) {
