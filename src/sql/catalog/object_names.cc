@@ -78,7 +78,12 @@ Result<TypeId> resolve_enum_text(const Catalog& catalog, std::string_view text,
   const std::vector<std::string> parts =
       TRY(split_qualified_name(text.substr(0, text.size() - (is_array ? 2 : 0)), /*part_count=*/2));
   if (parts[0] == kSystemNamespace) return TRY(resolve_type(parts[1], {}, is_array)).id;
-  return resolve_user_type(catalog, parts[0], parts[1], search_path, is_array);
+  Result<TypeId> type = resolve_user_type(catalog, parts[0], parts[1], search_path, is_array);
+  if (type || is_array || !parts[1].starts_with('_')) return type;
+  // This is the name of an array type in pg_type.
+  const EnumSchema* element = catalog.find_enum(parts[0], parts[1].substr(1), search_path);
+  if (element == nullptr) return type;
+  return find_array_type(element->type);
 }
 
 Result<TypeId> resolve_user_type(const Catalog& catalog, std::string_view namespace_name,

@@ -62,8 +62,14 @@ Result<void> freeze_literals(StatementContext& context, ast::Expression& express
     return {};
   }
   if (traced->second.absolute_text) literal->text = *traced->second.absolute_text;
-  // The fields of an interval type take part in reading it, and the added cast would have none.
   const Type type = traced->second.type;
+  // Clients parse a default, and know only the spellings that PostgreSQL prints.
+  if (type.id == TypeId::kBool) {
+    const Value value = TRY(parse_text(type, literal->text, context.evaluation));
+    *literal = {.kind = ast::Literal::Kind::kBoolean, .integer = value.get_bool() ? 1 : 0};
+    return {};
+  }
+  // The fields of an interval type take part in reading it, and the added cast would have none.
   if (is_cast || (type.id == TypeId::kInterval && type.typmod != kNoTypmod)) return {};
   wrap_in_cast(*context.catalog, type.id, expression);
   return {};

@@ -1,0 +1,25 @@
+# ActiveRecord stored `false` for `true` with `DEFAULT 'False'`
+
+## Found by
+
+An independent model tester, report `orm-clients`.
+
+## Symptom
+
+ActiveRecord read the default `'False'::boolean` as true, and so omitted a true value from its `INSERT`.
+
+## Cause
+
+A stored expression kept the spelling of a literal. PostgreSQL prints the value.
+
+## Fix
+
+A string that is read as a boolean is stored as `true` or `false`.
+
+## Cost
+
+Existing defaults keep their spelling until they are set again. Numbers such as `.5` keep theirs, and ActiveRecord then sees no default.
+
+## Test
+
+`tests/regressions/boolean_default_keeps_spelling.py`
