@@ -77,7 +77,7 @@ Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequenc
     if (range.parameters != parameters ||
         (state.uncached_transaction_count > 0 && range.statement_number != statement_number_))
       range = {};
-    TRY(confirm_range(range, newest.schema_version));
+    TRY(confirm_range(sequence, range, newest.schema_version));
     if (range.remaining_count == 0) range = TRY(reserve_range(sequence, range));
     value = range.next_value;
     range.taken_value = value;
@@ -367,18 +367,23 @@ Result<SequenceParameters> SequenceCache::resolve_parameters(const SequenceSchem
 
 // In PostgreSQL, a client that excludes other sessions can rely on getting the highest value, to
 // reserve a block or to start another sequence.
-bool SequenceCache::needs_newest_value() const {
+bool SequenceCache::needs_newest_value(const SequenceSchema& sequence,
+                                       const SequenceParameters& parameters) const {
   if (calls_setval_) return true;
-  if (!is_query_) return false;
+  const bool has_schema_change =
+      context_.get_catalog() != context_.transaction_state.execution.snapshot_catalog;
+  // A migration can store the value in a table, and start another sequence from there.
+  if (!is_query_) return has_schema_change && is_snapshot_counter(sequence, parameters);
   const SessionLocks* const locks = context_.find_locks();
-  return (locks != nullptr && locks->has_session_lock()) ||
-         context_.get_catalog() != context_.transaction_state.execution.snapshot_catalog;
+  return (locks != nullptr && locks->has_session_lock()) || has_schema_change;
 }
 
 // Discards range if a setval has followed its reservation, or if it must be the newest and is not.
-Result<void> SequenceCache::confirm_range(Range& range, std::uint64_t schema_version) {
+Result<void> SequenceCache::confirm_range(const SequenceSchema& sequence, Range& range,
+                                          std::uint64_t schema_version) {
   const bool must_be_newest = range.statement_number != statement_number_ &&
-                              !range.parameters.cache_size && needs_newest_value();
+                              !range.parameters.cache_size &&
+                              needs_newest_value(sequence, range.parameters);
   if (range.remaining_count == 0 || (range.schema_version >= schema_version && !must_be_newest))
     return {};
   const std::unique_ptr<Transaction> transaction =

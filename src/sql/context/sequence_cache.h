@@ -114,8 +114,10 @@ class SequenceCache {
   [[nodiscard]] bool is_snapshot_counter(const SequenceSchema& sequence,
                                          const SequenceParameters& parameters) const;
   void disable_cache_for_retry(State& state);
-  [[nodiscard]] bool needs_newest_value() const;
-  Result<void> confirm_range(Range& range, std::uint64_t schema_version);
+  [[nodiscard]] bool needs_newest_value(const SequenceSchema& sequence,
+                                        const SequenceParameters& parameters) const;
+  Result<void> confirm_range(const SequenceSchema& sequence, Range& range,
+                             std::uint64_t schema_version);
   Result<Range> reserve_range(const SequenceSchema& sequence, const Range& previous);
   static std::int64_t choose_range_size(const Range& range, const Range& previous);
 

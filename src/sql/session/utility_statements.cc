@@ -31,6 +31,8 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::DdlStatement& s
                                                       Portal& portal) {
   TRY(prepare_write(statement.tag));
   TRY(check_no_deferred_keys(context_, statement));
+  if (std::holds_alternative<ast::CreateTableAs>(statement.body))
+    context_.sequences.begin_statement(/*calls_setval=*/false, /*is_query=*/true);
   // The commit does not repeat the scan of a constraint that no longer exists.
   if (context_.settings.is_serializable() && may_drop_constraint(statement))
     context_.used_trees.lock_schema_scans();
