@@ -14,7 +14,7 @@ The driver learns the types by a Parse, which locks the table in PostgreSQL but 
 
 ## Fix
 
-A block keeps the first catalog that it has seen. A binary `COPY` gets `40001` if another transaction has changed
+A block keeps [the catalogs](new-binary-copy-misses-column-change.md) that it has seen. A binary `COPY` gets `40001` if another transaction has changed
 its column types since.
 
 ## Cost

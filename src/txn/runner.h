@@ -28,6 +28,7 @@ class Runner final : public TransactionRunner {
   bool postpone_turn(Transaction& transaction) override;
   void release_unused_turn(Transaction& transaction) override;
   void discard_retry_state() override;
+  void extend_retry_window(Duration wait_duration) override;
   void record_loss(Transaction& transaction) override;
   void exclude_from_reservation(TreeId tree) override { unreserved_tree_ = tree; }
   Result<void> confirm_reads(Transaction& transaction) override;

@@ -42,7 +42,7 @@ Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& opt
     retry_state_ = {};
   } else if (options.continues_transaction) {
     // The query has waited for a session lock, which the retry may need.
-    *retry_state_.retry_deadline += writer_.get_context().get_time() - retry_state_.start_time;
+    extend_retry_window(writer_.get_context().get_time() - retry_state_.start_time);
   }
   TRY(fiber_.wait_until_available());
   retry_state_.start_time = writer_.get_context().get_time();
@@ -68,6 +68,10 @@ Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
   if (outcome->kind == Outcome::Kind::kCommitted) return {};
   record_interactive_loss(rows, std::move(retry_state), *outcome);
   return make_loss_error(*outcome);
+}
+
+void Runner::extend_retry_window(Duration wait_duration) {
+  if (retry_state_.retry_deadline) *retry_state_.retry_deadline += wait_duration;
 }
 
 void Runner::release_turn() {

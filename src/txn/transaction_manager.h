@@ -76,6 +76,8 @@ class TransactionRunner {
   virtual void release_unused_turn(Transaction& transaction) = 0;
   // Like release_turn, for a transaction that has turned out not to be a retry.
   virtual void discard_retry_state() = 0;
+  // Excludes a wait that a possible retry has made before begin from its kRetryWindow.
+  virtual void extend_retry_window(std::chrono::microseconds wait_duration) = 0;
   // Call before discarding an interactive transaction that has failed with kSerializationFailure.
   virtual void record_loss(Transaction& transaction) = 0;
   // Declares that a retry of the current transaction would not use tree, and must not reserve it.

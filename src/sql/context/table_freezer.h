@@ -35,6 +35,10 @@ class TableFreezer {
 
   // Call before each snapshot of an interactive transaction.
   Result<void> freeze_for_retry();
+  // See TransactionRunner.
+  void extend_retry_window(Duration wait_duration) {
+    if (retry_) retry_->deadline += wait_duration;
+  }
   // Ends the freeze of a transaction that has turned out not to be a retry.
   void withdraw_retry_freeze();
   // Call after cover_concurrent_writes.

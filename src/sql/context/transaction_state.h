@@ -98,8 +98,10 @@ struct TransactionState {
   std::optional<MonotonicTime> commit_start;
   // The schema proposals of all executions.
   std::vector<std::string> proposal_ids;
-  // The first committed catalog that the transaction block has seen, if only in a Parse.
-  std::shared_ptr<const Catalog> first_catalog;
+  // The committed catalogs that the transaction block has seen, if only in a Parse.
+  std::vector<std::shared_ptr<const Catalog>> seen_catalogs;
+  // seen_catalogs has reached its limit, and is incomplete.
+  bool has_unrecorded_catalog = false;
   SequenceLog sequence_log;
   ReplayLog replay_log;
   ExecutionState execution;

@@ -37,18 +37,26 @@ Columns get_result_columns(const std::shared_ptr<const Plan>& plan) {
   return plan->returns_rows ? Columns(plan, &plan->columns) : nullptr;
 }
 
-// Returns whether another transaction has changed the column types of statement since the first
-// catalog of the block, from which the client may have learned how to encode binary values.
-bool has_concurrent_type_change(const ast::CopyStatement& statement, SessionContext& context) {
+bool has_same_columns(const CopyPlan& left, const CopyPlan& right) {
+  return left.layout.column_names == right.layout.column_names &&
+         left.layout.column_types == right.layout.column_types;
+}
+
+// Returns whether another transaction may have changed the columns of statement since a catalog of
+// the block, from which the client may have learned how to encode binary values.
+bool has_concurrent_column_change(const ast::CopyStatement& statement, SessionContext& context) {
   const TransactionState& state = context.transaction_state;
-  if (!state.first_catalog || state.first_catalog == state.execution.snapshot_catalog) return false;
+  if (state.has_unrecorded_catalog) return true;
+  if (state.seen_catalogs.size() <= 1) return false;
   const auto plan_in_catalog = [&](const Catalog& catalog) {
     const ContextScope scope(context, *context.transaction, catalog);
     return plan_copy(statement, context);
   };
-  const Result<CopyPlan> old_plan = plan_in_catalog(*state.first_catalog);
   const Result<CopyPlan> plan = plan_in_catalog(*state.execution.snapshot_catalog);
-  return old_plan && plan && old_plan->layout.column_types != plan->layout.column_types;
+  return plan && std::ranges::any_of(state.seen_catalogs, [&](const auto& catalog) {
+           const Result<CopyPlan> old_plan = plan_in_catalog(*catalog);
+           return old_plan && !has_same_columns(*old_plan, *plan);
+         });
 }
 
 }  // namespace
@@ -306,10 +314,9 @@ Result<std::uint64_t> StatementExecutor::execute_copy_in(const ast::CopyStatemen
     TRY(prepare_write("COPY FROM"));
     const CopyPlan plan = TRY(plan_copy(statement, context_));
     // The client has sent its data for the columns that the table had at the start.
-    if (plan.layout.column_names != initial_plan.layout.column_names ||
-        plan.layout.column_types != initial_plan.layout.column_types ||
+    if (!has_same_columns(plan, initial_plan) ||
         (plan.options.get_value_format() == ValueFormat::kBinary &&
-         has_concurrent_type_change(statement, context_))) {
+         has_concurrent_column_change(statement, context_))) {
       return make_error(ErrorCode::kSerializationFailure,
                         "could not serialize access due to a change of the columns during COPY");
     }

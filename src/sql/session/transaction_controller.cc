@@ -39,10 +39,18 @@ Result<void> ignore_cancellation(Result<void> result) {
   return result;
 }
 
-void record_first_catalog(SessionContext& context) {
+constexpr std::size_t kMaxSeenCatalogCount = 64;
+
+void record_seen_catalog(SessionContext& context) {
   TransactionState& state = context.transaction_state;
-  if (state.status == TransactionStatus::kInBlock && !state.first_catalog)
-    state.first_catalog = context.get_catalog();
+  if (state.status != TransactionStatus::kInBlock) return;
+  std::vector<std::shared_ptr<const Catalog>>& catalogs = state.seen_catalogs;
+  if (!catalogs.empty() && catalogs.back() == context.get_catalog()) return;
+  if (catalogs.size() < kMaxSeenCatalogCount) {
+    catalogs.push_back(context.get_catalog());
+  } else {
+    state.has_unrecorded_catalog = true;
+  }
 }
 
 Failure make_no_block_error(std::string_view command) {
@@ -71,7 +79,11 @@ Result<void> TransactionController::take_snapshot(bool is_strong) {
   TRY(context_.settings.check_interactive_modes());
   if (SessionLocks* locks = context_.find_locks();
       locks != nullptr && !state_.is_single_query && !state_.execution.snapshot_catalog) {
+    const MonotonicTime wait_start_time = context_.shared.loop.get_time();
     TRY(locks->acquire_retry_lock());
+    const Duration wait_duration = context_.shared.loop.get_time() - wait_start_time;
+    context_.runner->extend_retry_window(wait_duration);
+    context_.freezer.extend_retry_window(wait_duration);
   }
   TRY(context_.freezer.freeze_for_retry());
   TransactionOptions options = get_options();
@@ -262,7 +274,7 @@ Result<void> TransactionController::refresh_catalog() {
     return begin_statement(StatementKind::kRead);
   }
   context_.set_catalog(TRY(context_.shared.catalogs.get_catalog(*transaction)));
-  record_first_catalog(context_);
+  record_seen_catalog(context_);
   return {};
 }
 
@@ -458,7 +470,7 @@ TransactionOptions TransactionController::get_options() const {
 Result<void> TransactionController::attach_transaction(Transaction& transaction) {
   context_.transaction = &transaction;
   context_.set_catalog(TRY(context_.shared.catalogs.get_catalog(transaction)));
-  record_first_catalog(context_);
+  record_seen_catalog(context_);
   state_.execution.snapshot_catalog = context_.get_catalog();
   state_.execution.snapshot_schema_version = transaction.get_schema_version();
   state_.execution.newest_catalog = {context_.get_catalog(), transaction.get_schema_version()};

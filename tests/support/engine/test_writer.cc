@@ -47,6 +47,7 @@ class BlockingRunner final : public TransactionRunner {
 
   void release_turn() override { target_->release_turn(); }
   void discard_retry_state() override { target_->discard_retry_state(); }
+  void extend_retry_window(Duration duration) override { target_->extend_retry_window(duration); }
   void exclude_from_reservation(TreeId tree) override { target_->exclude_from_reservation(tree); }
 
   Result<void> renew_turn() override {
