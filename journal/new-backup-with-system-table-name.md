@@ -16,7 +16,7 @@ No relation could have the name of a system table, and release 0.1.0 had no `pg_
 
 A qualified `CREATE TABLE`, `VIEW` or `SEQUENCE` accepts such a name, as PostgreSQL does. Backups qualify them. An
 unqualified name in an old view still means the system table, as it does after an upgrade.
-An old foreign key to such a table is rejected, and the restore reports it.
+An old foreign key to such a table is rejected, and the restore repeats it with the schema `public`.
 
 ## Cost
 
@@ -25,4 +25,4 @@ None.
 ## Test
 
 `RestoreScriptTest.RestoresATableThatASystemTableHides` and `tests/sql/scripts/ddl_dependencies.sql`.
-`tests/known_issues/released_backup_keeps_faulty_statement.py` is expected to fail.
+`tests/regressions/released_backup_keeps_faulty_statement.py` has the foreign key.

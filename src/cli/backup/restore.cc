@@ -83,8 +83,25 @@ Result<void> execute_statement(client::Connection& connection, const BackupStep&
   });
 }
 
+// Release 0.1.0 had only the schema public, and did not qualify the parent table of a foreign key.
+// Returns nothing unless step has such a name, and a system table can hide it.
+std::optional<BackupStep> qualify_parent_table(BackupStep step) {
+  constexpr std::string_view kReference = ") REFERENCES pg_";
+  std::string& sql = step.statement;
+  const std::size_t offset = sql.find(kReference);
+  if (step.stage != "constraints" || offset == std::string::npos || sql.find(" CHECK (") < offset) {
+    return std::nullopt;
+  }
+  sql.insert(offset + kReference.find("pg_"), "public.");
+  return step;
+}
+
 Result<void> execute_step(client::Connection& connection, const BackupStep& step) {
-  return step.statement.empty() ? copy_rows(connection, step) : execute_statement(connection, step);
+  if (step.statement.empty()) return copy_rows(connection, step);
+  Result<void> result = execute_statement(connection, step);
+  if (result || !get_sqlstate(result.error()->code).starts_with("42")) return result;
+  const std::optional<BackupStep> qualified_step = qualify_parent_table(step);
+  return qualified_step ? execute_statement(connection, *qualified_step) : result;
 }
 
 // Classes 08 and 57 report the state of the cluster, and not a fault of the statement.

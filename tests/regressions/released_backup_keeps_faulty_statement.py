@@ -1,4 +1,4 @@
-"""A logical backup of release 0.1.0 restores its rows, but has a statement that is rejected.
+"""A logical backup of release 0.1.0 loses a foreign key to a table that a system table hides.
 
 That release wrote the fixture after these statements, and did not qualify the referenced table:
 
@@ -22,6 +22,9 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         if "rows were restored, but" in result.stdout:
             raise BugFound("expected a complete restore, got rejected statements")
         result.check_returncode()
+        query = "SELECT 1 FROM pg_constraint WHERE confrelid = conrelid AND convalidated"
+        if not options.control and not cluster.open_connection().execute(query).fetchall():
+            raise BugFound("expected a valid foreign key from pg_locks to itself, got none")
 
 
 run_reproduction(reproduce_bug)
