@@ -21,7 +21,8 @@ confirm the start of the previous one.
 
 Entries of earlier releases have no ids, so a restore checks their contents: epochs, low-water marks,
 dependencies and page versions must continue each other (`ContinuityCheck`). Two histories that made the
-same numbers of commits to the same pages pass. Nothing in such an archive differs from a real history.
+same numbers of commits to the same pages pass. No further check was built: a record has a base version, but no before-image or
+checksum of its page, so the mixed entries are also those of one history whose clients wrote these values.
 
 The first check compared only the entries after the last backup, so it passed an incremental backup across
 a rollback. It now starts at the chain's full backup, and compares the entries with the pages' versions too.

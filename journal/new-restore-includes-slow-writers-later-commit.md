@@ -24,6 +24,7 @@ Samples of the other log files find an occurrence that is far away, or before th
 | Let the archiver's clock choose | The operator may have read the time from the wrong clock. The clamping of commit times did this, and is removed |
 | Take every commit that is archived 10 s late as a step | A commit that a recovery chooses after an outage looks the same |
 | Let a writer's previous process confirm the storage nodes' clocks (B9) | Not built. It delays the step by an hour, and does nothing if all clocks step |
+| Report a step whenever the last commit is over 8 s after the previous complete time | Built and discarded. It passes the known issue's test, but with correct clocks, a restore between two backups without an archiver was then ambiguous and exited with 1. In both cases the commit's time lies between the two backups, and the archive has no other clock reading from that interval |
 | Record the steps in the archive | Not built. It needs a new format, and misses steps while no archiver runs |
 
 A writer that was an hour behind for 2 s leaves the same log files as one that stayed behind and was idle for
