@@ -25,9 +25,7 @@ writer's time, so clocks differ by about one round trip, less than two consecuti
 B9 covers clocks that are further apart, and steps of one clock by over 8 s. A smaller step forward takes up to 200 ms
 to reach the others, so a writer holds its entries for 300 ms after one (`ClockStepDelay`). Slewing was rejected: at
 a safe rate, 5 s would take 17 minutes. Steps under 100 ms, a second one within 3 s, and a slower relay are not covered.
-Nor is a time that is read from the stepped clock before the others have followed: a restore to it includes their next commits
-(`tests/known_issues/restore_after_forward_step_includes_later_commit.py`). No fix was attempted. `clock_timestamp()`
-would have to wait until every writer has confirmed the step.
+Statements [wait too](new-restore-after-forward-step.md).
 
 ## Cost
 

@@ -6,12 +6,12 @@
 
 namespace quorate {
 
-// Delays a writer's entries after a forward step of its wall clock, until sync_logs has relayed the
-// step. Another writer could otherwise stamp a later commit with an earlier time. See B8 of
-// backup-format.md.
+// Delays a writer's entries and statements after a forward step of its wall clock, until sync_logs
+// has relayed the step. Another writer could otherwise stamp a later commit with an earlier time.
+// See B8 of backup-format.md.
 class ClockStepDelay {
  public:
-  // Call it after stamping an entry, and at each tick.
+  // Call it after stamping an entry or a statement, and at each tick.
   void sample_clock(const EventLoop& loop) {
     // The thread can be preempted between two readings.
     const MonotonicTime start_time = loop.get_time();

@@ -9,10 +9,8 @@ import signal
 import time
 
 from harness import BugFound, run_reproduction, start_cluster
-from support.clock import restart_with_clock_offset
+from support.clock import RELAY_SECONDS, restart_with_clock_offset
 from support.repository import restore_cluster
-
-RELAY_SECONDS = 0.25
 
 
 def reproduce_bug(options: argparse.Namespace) -> None:

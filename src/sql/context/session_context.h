@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 
+#include "protocol/clock_step_delay.h"
 #include "sql/catalog/catalog_cache.h"
 #include "sql/catalog/statement_context.h"
 #include "sql/context/cursor_description.h"
@@ -37,6 +38,7 @@ struct SharedState {
   StatementCache statements{};
   QueryTemplateCache query_templates{};
   SqlMetricsRecorder metrics{};
+  ClockStepDelay clock_step_delay{};
   OutcomeLog& outcomes = writer.outcomes;
   StatementRecorder& statement_recorder = writer.statement_statistics.add_recorder();
   // Of the last session. The connections of a pool then keep one copy in the processor's cache.

@@ -25,6 +25,7 @@ Database::Database(EventLoop& loop, TransactionManager& transaction_manager,
     : writer_state_(std::move(writer_state)),
       state_(std::make_unique<SharedState>(loop, transaction_manager, temporary_storage,
                                            *writer_state_)) {
+  state_->clock_step_delay.sample_clock(loop);
   add_system_catalog(state_->system_objects);
   add_monitoring_tables(state_->system_objects, transaction_manager);
   add_session_objects(state_->system_objects);

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "runtime/fiber.h"
 #include "sql/catalog/relation_uses.h"
 #include "sql/catalog/system_trees.h"
 #include "sql/ddl/post_commit.h"
@@ -58,6 +59,17 @@ Failure make_no_block_error(std::string_view command) {
                     command);
 }
 
+// B8: a client must not see a forward step of the clock before the other writers have followed it.
+std::int64_t read_relayed_clock(const SessionContext& context) {
+  constexpr Duration kPollInterval = std::chrono::milliseconds(10);
+  ClockStepDelay& delay = context.shared.clock_step_delay;
+  for (;; sleep_fiber(kPollInterval)) {
+    const std::int64_t time = context.read_clock();
+    delay.sample_clock(context.shared.loop);
+    if (!delay.is_active()) return time;
+  }
+}
+
 }  // namespace
 
 TransactionController::~TransactionController() {
@@ -65,7 +77,7 @@ TransactionController::~TransactionController() {
 }
 
 void TransactionController::update_timestamps() {
-  context_.evaluation.statement_timestamp = context_.read_clock();
+  context_.evaluation.statement_timestamp = read_relayed_clock(context_);
   state_.execution.newest_catalog.reset();
   if (std::exchange(state_.has_timestamp, true)) return;
   context_.evaluation.transaction_timestamp = context_.evaluation.statement_timestamp;

@@ -31,7 +31,8 @@ class TransactionController {
             state_.execution.kind == ExecutionKind::kInteractive);
   }
 
-  // Sets the statement timestamp, and for a new transaction the transaction timestamp.
+  // Sets the statement timestamp, and for a new transaction the transaction timestamp. Suspends the
+  // fiber after a forward step of the clock.
   void update_timestamps();
 
   // Makes the transaction interactive, unless it has a snapshot.

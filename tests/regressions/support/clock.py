@@ -8,6 +8,8 @@ from unittest import mock
 
 from harness import Cluster, wait_until
 
+# A lower bound of the delay that follows a forward step (B8).
+RELAY_SECONDS = 0.25
 LIBRARY_SOURCE = """
 #include <signal.h>
 #include <sys/syscall.h>
