@@ -20,7 +20,9 @@ bool may_drop_constraint(const ast::DdlStatement& statement) {
   const auto* alteration = std::get_if<ast::AlterTable>(&statement.body);
   if (alteration == nullptr) return std::holds_alternative<ast::DropObjects>(statement.body);
   return std::ranges::any_of(alteration->actions, [](const ast::TableAction& action) {
-    return std::holds_alternative<ast::DropConstraint>(action) ||
+    const auto* nullability = std::get_if<ast::SetColumnNotNull>(&action);
+    return (nullability != nullptr && !nullability->is_not_null) ||
+           std::holds_alternative<ast::DropConstraint>(action) ||
            std::holds_alternative<ast::DropColumn>(action);
   });
 }
