@@ -80,12 +80,14 @@ TEST_F(SpeculationScenario, ConflictErrorNamesTheAuthor) {
   run_for(10ms);
   const std::uint64_t speculation_count = Probe::get_counts().at("speculation.started");
   start(kWriterB, plan_one_shot(write_key));
+  run_for(40ms);
+  remove_rule(rule);
   wait_for_outcome(loser);
   EXPECT_EQ(Probe::get_counts().at("speculation.started"), speculation_count + 1);
-  const Writer& winner = get_cluster().find_writer(kWriterA)->writer;
-  EXPECT_TRUE(loser.error_message.ends_with(" on " + winner.get_writer_name(winner.get_slot())))
-      << loser.error_message;
-  remove_rule(rule);
+  const StorageNode& node =
+      get_cluster().find_storage(get_cluster().get_storage_nodes()[0])->storage_node;
+  const Member& winner = *node.get_placement().get_membership().find_member(kWriterA);
+  EXPECT_TRUE(loser.error_message.ends_with(" on " + winner.info.name)) << loser.error_message;
 }
 
 }  // namespace
