@@ -8,6 +8,8 @@ namespace quorate {
 namespace {
 
 constexpr std::size_t kMaxMembershipCount = 16;
+// A holder is passed on only for this long, because its disk may since have been replaced.
+constexpr Duration kHolderTimeout = std::chrono::seconds(1);
 
 // Returns whether replica keeps its log and its segment in next (M5, M8).
 bool retains_replica(const ReplicaGroup& next, const Assignment& replica) {
@@ -66,10 +68,12 @@ MembershipEvidence MembershipVerifier::create_evidence(
     }
   }
   for (const NodeId node : context_.get_placement().get_storage_nodes()) {
+    const auto report = recorded.holders.find(node);
     const bool is_holder =
         node == context_.get_self()
             ? guard.get_held_positions().value_or(LogPositions()) != LogPositions()
-            : recorded.holders.test(get_node_index(node));
+            : report != recorded.holders.end() &&
+                  context_.get_time() < report->second + kHolderTimeout;
     if (is_holder) evidence.holders.push_back(node);
   }
   return evidence;
@@ -84,20 +88,25 @@ void MembershipVerifier::record_evidence(MembershipId id, const MembershipEviden
   Evidence& recorded = evidence_[id];
   recorded.epochs.insert(evidence.epochs.begin(), evidence.epochs.end());
   for (const NodeId node : evidence.holders) {
-    if (get_node_index(node) < kMaxNodeCount) recorded.holders.set(get_node_index(node));
+    if (get_node_index(node) < kMaxNodeCount) recorded.holders[node] = context_.get_time();
   }
 }
 
-bool MembershipVerifier::has_enough_holders(const Membership& next, const NodeSet& holders) const {
+bool MembershipVerifier::has_enough_holders(const Membership& next,
+                                            const Evidence& evidence) const {
   const NodeId self = context_.get_self();
   const auto is_held = [&](const ReplicaGroup& group, const ReplicaGroup& next_group) {
     if (retains_replicas(group, next_group)) return true;
     const std::size_t holder_count = std::ranges::count_if(
-        next_group.replicas, [&](NodeId node) { return holders.test(get_node_index(node)); },
+        next_group.replicas, [&](NodeId node) { return evidence.holders.contains(node); },
         &Assignment::node);
     const auto* const own = std::ranges::find(group.replicas, self, &Assignment::node);
     const bool loses_replica = own != group.replicas.end() && !retains_replica(next_group, *own);
-    return holder_count >= (loses_replica ? kMinIntactCount : 1);
+    // No node is promoted before it has been the learner, so this disk is not one of the intact
+    // ones. It would count as a holder without having the data.
+    const bool gains_replica = !group.has_node(self) &&
+                               std::ranges::count(next_group.replicas, self, &Assignment::node) > 0;
+    return holder_count >= (loses_replica || gains_replica ? kMinIntactCount : 1);
   };
   return std::ranges::equal(context_.get_placement().get_membership().groups, next.groups, is_held);
 }
@@ -117,7 +126,7 @@ bool MembershipVerifier::is_confirmed(MembershipId id, const MembershipNotice& n
       !is_direct_promotion(current, notice.membership);
   // A storage node knows its applied entries only once its page store has started.
   if (releases_replicas && (context_.get_history_guard().get_received_histories().empty() ||
-                            !has_enough_holders(notice.membership, evidence.holders))) {
+                            !has_enough_holders(notice.membership, evidence))) {
     return false;
   }
   // An epoch can be chosen after the commit of the next version, by replicas that do not know of

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "protocol/history_guard.h"
+#include "runtime/event_loop.h"
 
 namespace quorate {
 
@@ -30,11 +31,12 @@ class MembershipVerifier {
  private:
   struct Evidence {
     std::set<LogEpoch> epochs;
-    NodeSet holders;
+    // When each was last reported.
+    std::map<NodeId, MonotonicTime> holders;
   };
 
   [[nodiscard]] const Evidence& get_evidence(MembershipId id) const;
-  [[nodiscard]] bool has_enough_holders(const Membership& next, const NodeSet& holders) const;
+  [[nodiscard]] bool has_enough_holders(const Membership& next, const Evidence& evidence) const;
   // Returns whether the source of notice has applied a later epoch than this node's replica of the
   // log holds, so that E4 cannot compare them.
   [[nodiscard]] bool is_source_ahead(const MembershipNotice& notice, Slot slot) const;
