@@ -17,7 +17,11 @@ Result<bool> execute_and_compare(SessionContext& context, TransactionController&
   };
   for (const ReplayLog::Entry& entry : context.transaction_state.replay_log.get_entries()) {
     context.settings.restore_snapshot(entry.settings);
-    context.evaluation.statement_timestamp = entry.statement_timestamp;
+    // A statement that follows a row lock must be dated after the winner of that lock.
+    context.evaluation.statement_timestamp =
+        entry.statement_timestamp == context.evaluation.transaction_timestamp
+            ? entry.statement_timestamp
+            : context.read_clock();
     const auto digest = std::make_shared<ResultDigest>();
     std::shared_ptr<CachedPlan> plan = TRY(transactions.begin_query(*entry.statement));
     RowStream rows;

@@ -136,8 +136,11 @@ void add_clock_functions(Registry& registry) {
                           }),
                           kStableFunction);
   }
-  registry.add_function("statement_timestamp", {}, kTimestampTz,
-                        adapt([](const Call& call) { return call.context.statement_timestamp; }),
+  registry.add_function("statement_timestamp", {}, kTimestampTz, adapt([](const Call& call) {
+                          // This declares that the transaction depends on the order of the commits.
+                          if (call.context.read_clock) call.context.read_clock();
+                          return call.context.statement_timestamp;
+                        }),
                         kStableFunction);
   registry.add_function("clock_timestamp", {}, kTimestampTz, adapt<read_clock>(),
                         kVolatileFunction);
