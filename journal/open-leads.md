@@ -27,11 +27,15 @@ related bug. The confirmed open bugs are the README's [known issues](../README.m
 | Area | Observation |
 |---|---|
 | Queries | `UPDATE ... SET pos = pos - 1` gets `23505`, depending on the scan order |
+| Queries | `x IN (generate_series(column, 2), 7)` is accepted. PostgreSQL gives `42804` |
 | Queries | `ON CONFLICT (coalesce(a, 0))` got `42P10` once. Seven variants did not reproduce it |
 | Queries | About seven `ROLLUP` or `CUBE` results with a constant key differed from PostgreSQL 15, which seemed to be wrong itself |
 | Portals | A deferred cursor over `pg_class` uses the old counter after its transaction's `RESTART`, so its `setval` is lost |
 | Clients | psycopg got `26000` with pipelines and timeouts of 2 to 10 ms. |
 | Clients | A writer once lost all its connections without exiting. Any role can set `temp_file_limit` |
+| Clients | A second `DISCARD ALL` in one pipeline gets `25001`. An idle timeout that an aborted block has set still applies |
+| Schema | One insert got `23505` beside `RESTART WITH nextval + 1`, and not again in 1,500 restarts. Rotations of a small table on new connections needed over 100 attempts |
+| Backups | `--verify-only` once disagreed with a restore after two clock steps. Twelve later restores agreed |
 | Locks | With replay, a lock holder's `COMMIT` stalled for 1 to 3 s. `SELECT pg_advisory_xact_lock(id) FROM t` stalled for 3 to 7 s |
 | Views | `COMMENT ON VIEW` fails a concurrent locking transaction that read the view. |
 | Upgrades | An empty node beside a foreign `wal/` is reported as foreign too |
@@ -40,7 +44,6 @@ related bug. The confirmed open bugs are the README's [known issues](../README.m
 | Speed | On 100,000 rows, these took over 5 s: `= ANY($1)` with 30,000 elements and no index, `EXISTS (...) OR ...`, and a sum to `UNBOUNDED FOLLOWING` |
 | Speed | Contended one-shot transactions with a `CACHE 1` sequence make 380 commits/s, against 2,240 at `9e4685c`. Single TPC-C transactions took 2 to 7 s on a busy machine |
 | Speed | A large one-shot upsert took 26 s, and 70 s beside schema changes. Under faults, two other requests took 30 s |
-| Dumps | An out-of-range `timestamp(0)` default of an earlier release fails the restore |
 | Dumps | `pg_dump` of a cluster that was upgraded from 0.1.0 omits its `lc_ctype` of `C` |
 | TLS | `add-node` refuses the `ca.key` of the second certificate in a `ca.crt` |
 | Storage | A paused node logged `lack committed versions` without a disk fault |
