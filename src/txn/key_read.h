@@ -38,6 +38,8 @@ struct KeyRead {
   std::uint32_t statement_number = 0;
   // The number of buffered writes that precede it.
   std::uint32_t write_count = 0;
+  // For such a read, whether a move of the snapshot has passed a row that it missed.
+  bool has_missed_row = false;
   KeyRange range;
   // The leaves that were searched. While they are unchanged, no entries have to be compared.
   absl::InlinedVector<PageRead, 1> leaves;

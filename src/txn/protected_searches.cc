@@ -108,6 +108,15 @@ class LockRivalCheck {
     return write_indexes;
   }
 
+  Result<bool> has_duplicate(const TreeKey& row) {
+    const TreeKey marker = locate_duplicate_marker(row.tree, row.key);
+    ReadView& view = transaction_.get_pages().get_view();
+    // The vote then detects a change that this writer has yet to apply.
+    TRY(target_.get(marker.tree, marker.key, mode_));
+    return TRY(has_key_marker_changed(view, target_.get_view(), marker)) ||
+           services_.marker_notices.has_changed_since(marker, view.get_snapshot());
+  }
+
  private:
   // Returns kNone unless write, to a unique index, belongs to a row with a named lock that no
   // insertion has found.
@@ -120,16 +129,10 @@ class LockRivalCheck {
       // No rival can find an uncommitted key, or one with a NULL, which has no value.
       if (row.key.empty()) return row.tree;
     }
-    return transaction_.is_key_isolated(row) && !TRY(has_duplicate(row)) ? row.tree : TreeId::kNone;
-  }
-
-  Result<bool> has_duplicate(const TreeKey& row) {
-    const TreeKey marker = locate_duplicate_marker(row.tree, row.key);
-    ReadView& view = transaction_.get_pages().get_view();
-    // The vote then detects a change that this writer has yet to apply.
-    TRY(target_.get(marker.tree, marker.key, mode_));
-    return TRY(has_key_marker_changed(view, target_.get_view(), marker)) ||
-           services_.marker_notices.has_changed_since(marker, view.get_snapshot());
+    const auto& claims = transaction_.get_isolated_keys();
+    const auto claim = claims.find(row);
+    if (claim == claims.end() || claim->second.has_earlier_duplicate) return TreeId::kNone;
+    return TRY(has_duplicate(row)) ? TreeId::kNone : row.tree;
   }
 
   bool ignores_leaf_change(const KeyRead& lock) {
@@ -157,11 +160,11 @@ class LockRivalCheck {
 
 }  // namespace
 
-Result<std::vector<const KeyRead*>> list_protected_searches(TransactionServices& services,
-                                                            RowTransaction& transaction,
-                                                            PageTransaction& target,
-                                                            ReadMode mode) {
-  std::vector<const KeyRead*> searches;
+Result<std::vector<ProtectedSearch>> list_protected_searches(TransactionServices& services,
+                                                             RowTransaction& transaction,
+                                                             PageTransaction& target,
+                                                             ReadMode mode) {
+  std::vector<ProtectedSearch> searches;
   std::set<std::pair<std::uint32_t, TreeId>> searched_trees;
   const KeyRead* last_search = nullptr;
   for (const KeyRead& read : transaction.get_reads()) {
@@ -196,13 +199,36 @@ Result<std::vector<const KeyRead*>> list_protected_searches(TransactionServices&
     const auto protects_read = [&](const auto& passed) {
       return passed.second || !searched_trees.contains({read.statement_number, passed.first});
     };
-    if (read.statement_number != 0 && (std::ranges::any_of(erase_indexes, precedes_read) ||
-                                       std::ranges::any_of(passed_trees, protects_read))) {
-      searches.push_back(&read);
+    if (read.statement_number == 0) continue;
+    const bool follows_contended_erase = std::ranges::any_of(erase_indexes, precedes_read);
+    if (follows_contended_erase || std::ranges::any_of(passed_trees, protects_read)) {
+      searches.push_back({&read, follows_contended_erase});
     }
     if (&read == last_search) break;
   }
   return searches;
+}
+
+Result<void> record_missed_changes(TransactionServices& services, RowTransaction& transaction,
+                                   PageTransaction& target) {
+  const RowBuffer& writes = transaction.get_writes();
+  if (!transaction.get_options().is_read_committed || writes.get_write_count() == 0) return {};
+  LockRivalCheck check(services, transaction, target, ReadMode::kUntracked);
+  for (auto& [row, claim] : transaction.get_isolated_keys()) {
+    if (claim.has_earlier_duplicate || writes.find_write(row.tree, row.key) == nullptr) continue;
+    claim.has_earlier_duplicate = TRY(check.has_duplicate(row));
+  }
+  ReadView& view = transaction.get_pages().get_view();
+  const TreeKeySet untracked_keys = list_untracked_keys(transaction.get_reads());
+  for (KeyRead& read : transaction.get_reads()) {
+    if (read.statement_number == 0 || read.write_count == 0 || read.has_missed_row ||
+        read.has_same_leaves(target.get_view())) {
+      continue;
+    }
+    read.has_missed_row =
+        TRY(read.find_missed_key(view, target.get_view(), target, untracked_keys)).has_value();
+  }
+  return {};
 }
 
 }  // namespace quorate

@@ -125,22 +125,26 @@ Result<void> RowPlacer::check_reads(PageTransaction& target, bool requires_same_
 
 Result<void> RowPlacer::check_searches(PageTransaction& target, bool checks_all) {
   const std::span<const KeyRead> reads = transaction_.get_reads();
-  std::vector<const KeyRead*> searches =
+  std::vector<ProtectedSearch> searches =
       TRY(list_protected_searches(services_, transaction_, target,
                                   repeats_reads_ ? ReadMode::kValidated : ReadMode::kUntracked));
   for (const KeyRead& read : checks_all ? reads : reads.first(0)) {
-    if (read.mode == ReadMode::kSkipping) searches.push_back(&read);
+    if (read.mode == ReadMode::kSkipping) searches.push_back({.read = &read});
   }
   if (searches.empty()) return {};
   const TreeKeySet untracked_keys = list_untracked_keys(reads);
-  for (const KeyRead* const search : searches) {
+  for (const auto& [search, follows_contended_erase] : searches) {
     TRY(check_schema(search->tree));
     ReadView& new_view = target.get_view();
-    if (!search->has_same_leaves(new_view)) {
-      if (const auto key = TRY(search->find_missed_key(view_, new_view, target, untracked_keys))) {
-        return record_conflict(search->tree,
-                               TRY(find_position(new_view, search->tree, *key)).page.id, search);
-      }
+    std::optional<std::string> key;
+    if (follows_contended_erase && search->has_missed_row) {
+      key = search->range.begin;
+    } else if (!search->has_same_leaves(new_view)) {
+      key = TRY(search->find_missed_key(view_, new_view, target, untracked_keys));
+    }
+    if (key) {
+      return record_conflict(search->tree, TRY(find_position(new_view, search->tree, *key)).page.id,
+                             search);
     }
     if (repeats_reads_) TRY(search->validate_in(target));
   }
@@ -167,6 +171,7 @@ Result<bool> RowPlacer::try_move_reads(PageTransaction& target) {
     new_leaves.emplace_back(&read,
                             PageRead{leaf.id, leaf.version, leaf.image->get_right_sibling()});
   }
+  TRY(record_missed_changes(services_, transaction_, target));
   for (const auto& [read, leaf] : new_leaves) {
     read->leaves = {leaf};
   }

@@ -28,6 +28,8 @@ class RowTransaction final : public Transaction {
     bool has_earlier_use = false;
     // Absent without set_child_ranges.
     std::optional<std::vector<TreeRange>> child_ranges;
+    // A move of the snapshot has passed a change of the duplicate marker of the written row.
+    bool has_earlier_duplicate = false;
   };
 
   // Requires an available writer. options is as for PageTransaction.
@@ -138,8 +140,8 @@ class RowTransaction final : public Transaction {
     const auto entry = table_trees_.find(tree);
     return entry == table_trees_.end() ? tree : entry->second;
   }
-  [[nodiscard]] bool is_key_isolated(const TreeKey& key) const {
-    return isolated_keys_.contains(key);
+  [[nodiscard]] absl::btree_map<TreeKey, IsolatedKey>& get_isolated_keys() {
+    return isolated_keys_;
   }
   // Requires a read with kIsolate.
   [[nodiscard]] const IsolatedKey& get_isolated_key(const KeyRead& read) const {
