@@ -85,7 +85,12 @@ Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequenc
     log.record_value(range.next_value);
     if (--range.remaining_count > 0) range.next_value += range.parameters.increment;
   }
-  if (state.range.is_taken_value_cached && (is_query_ || calls_setval_) && !parameters.cache_size &&
+  // A one-shot snapshot can move past the inserts that follow a new value, except in a strong
+  // re-execution, which disable_cache_for_retry causes.
+  const bool may_precede_snapshot =
+      state.range.is_taken_value_cached ||
+      (context_.is_one_shot() && state.uncached_transaction_count == 0);
+  if (may_precede_snapshot && (is_query_ || calls_setval_) && !parameters.cache_size &&
       !state.unconfirmed_counter && is_snapshot_counter(sequence, parameters)) {
     state.unconfirmed_counter = state.range.counter;
   }

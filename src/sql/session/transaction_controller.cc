@@ -328,6 +328,7 @@ Result<void> TransactionController::run_one_shot(absl::FunctionRef<Result<void>(
   };
   for (std::uint32_t retry_count = 0; retry_count < options.max_retries && needs_reexecution();
        ++retry_count) {
+    options.is_strong = true;
     result = run_body();
   }
   return finish_commit(std::move(result));
