@@ -231,11 +231,15 @@ Result<Runner::Outcome> Runner::commit_pages(PreparedAttempt prepared, RetryStat
                                              std::uint32_t max_retries) {
   const std::vector<Separator> splits = prepared.splits;
   const PagePins pins = std::move(prepared.pins);
+  // An aborted attempt forgets them, but its pages still build on theirs (W3).
+  const auto predecessors = prepared.attempt->predecessors;
   Outcome outcome = TRY(try_commit(std::move(prepared), retry_state));
   for (std::uint32_t retry_count = 0;
        outcome.kind == Outcome::Kind::kBlocked ||
        (outcome.kind == Outcome::Kind::kAborted && retry_count++ < max_retries);) {
-    if (const auto reason = writer_.get_pipeline().validate_write_set(*outcome.write_set)) {
+    auto attempt = std::make_shared<Attempt>(*outcome.write_set);
+    attempt->predecessors = predecessors;
+    if (const auto reason = writer_.get_pipeline().validate_write_set(*attempt)) {
       return Outcome{
           .kind = Outcome::Kind::kAborted, .write_set = outcome.write_set, .reason = *reason};
     }
@@ -245,7 +249,7 @@ Result<Runner::Outcome> Runner::commit_pages(PreparedAttempt prepared, RetryStat
     TRY(wait_for_turn(retry_state));
     TRY(exclude_validations(retry_state));
     TRY(fiber_.wait_until_available());
-    outcome = TRY(try_commit({.attempt = std::make_shared<Attempt>(*outcome.write_set),
+    outcome = TRY(try_commit({.attempt = std::move(attempt),
                               .pins = writer_.get_reader().create_pins(),
                               .splits = splits},
                              retry_state));

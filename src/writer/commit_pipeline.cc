@@ -64,7 +64,13 @@ std::optional<AbortReason> CommitPipeline::validate_write_set(const WriteSet& wr
     }
     if (access.is_private) continue;
     if (const auto* const write = undecided_.find_newest_write(access.page)) {
-      if (write->page->base_version + 1 == access.base_version) continue;
+      if (write->page->base_version + 1 == access.base_version) {
+        CHECK(!write->attempt->is_voting() ||
+                  std::ranges::count(write_set.predecessors, write->attempt) > 0,
+              "W3: page {:x} builds on an attempt that is no predecessor",
+              static_cast<std::uint64_t>(access.page));
+        continue;
+      }
       return AbortReason{.page = access.page,
                          .conflicting_slot = slot_,
                          .speculation_author = speculations_.find_author(access.page)};
