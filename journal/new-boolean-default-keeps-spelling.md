@@ -14,7 +14,8 @@ A stored expression kept the spelling of a literal. PostgreSQL prints the value.
 
 ## Fix
 
-A string that is read as a boolean is stored as `true` or `false`.
+A string that is read as a boolean is stored as `true` or `false`. At first, an explicit cast remained, and ActiveRecord found
+no default in `true::boolean`. A tester showed that, report `late-sql-fixes`. The cast is now removed.
 
 ## Cost
 
@@ -22,4 +23,4 @@ Existing defaults keep their spelling until they are set again. Numbers such as 
 
 ## Test
 
-`tests/regressions/boolean_default_keeps_spelling.py`
+`tests/regressions/boolean_default_keeps_spelling.py` and `cast_boolean_default_is_unreadable.py`

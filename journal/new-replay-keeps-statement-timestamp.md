@@ -15,7 +15,8 @@ With replay, a ledger row that followed `FOR UPDATE` was dated before the row th
 ## Fix
 
 The function declares that the order of the commits matters. A replay reads the clock again, except for the first statement,
-whose timestamp is `now()`.
+whose timestamp is `now()`. At first, it did so for each statement of one message. A tester showed that, report
+`late-sql-fixes`. Statements that shared a timestamp now still do.
 
 ## Cost
 
@@ -23,4 +24,4 @@ Such a transaction is re-executed after each page conflict, and its replay gets 
 
 ## Test
 
-`tests/regressions/replay_keeps_statement_timestamp.py`
+`tests/regressions/replay_keeps_statement_timestamp.py` and `replay_splits_statement_timestamp.py`

@@ -58,7 +58,10 @@ std::unique_ptr<ContentionScheduler::Ticket> ContentionScheduler::enqueue(Reques
   ticket->pages_ = std::move(request.pages);
   ticket->validated_pages_ = std::move(request.validated_pages);
   ticket->turn_duration_ = request.turn_duration;
-  ticket->deadline_ = writer_.get_context().get_time() + request.wait_timeout;
+  // A large ticket takes half of this time only to place its claims.
+  const Duration claim_duration =
+      2 * kTickInterval * static_cast<int>(ticket->pages_.size() / kClaimsPerTick);
+  ticket->deadline_ = writer_.get_context().get_time() + request.wait_timeout + claim_duration;
   CHECK(tickets_.emplace(request.priority, ticket.get()).second);
   join_queues(*ticket, ticket->pages_);
   return ticket;

@@ -43,6 +43,15 @@ void wrap_in_cast(const Catalog& catalog, TypeId type, ast::Expression& expressi
   expression = std::move(cast);
 }
 
+bool is_redundant_boolean_cast(const ast::Expression& expression) {
+  const auto* cast = std::get_if<ast::Cast>(&expression.node);
+  if (cast == nullptr || cast->type.is_array ||
+      (cast->type.name != "bool" && cast->type.name != "boolean"))
+    return false;
+  const auto* literal = std::get_if<ast::Literal>(&expression.operands[0].node);
+  return literal != nullptr && literal->kind == ast::Literal::Kind::kBoolean;
+}
+
 // Gives each string literal the type and value that it has now, so that neither a later change of
 // a column's type nor the time zone and clock of another session can reinterpret it.
 Result<void> freeze_literals(StatementContext& context, ast::Expression& expression,
@@ -50,6 +59,10 @@ Result<void> freeze_literals(StatementContext& context, ast::Expression& express
   for (ast::Expression& operand : expression.operands) {
     TRY(freeze_literals(context, operand, trace,
                         std::holds_alternative<ast::Cast>(expression.node)));
+  }
+  if (is_redundant_boolean_cast(expression)) {
+    expression = ast::Expression(std::move(expression.operands[0]));
+    return {};
   }
   auto* literal = std::get_if<ast::Literal>(&expression.node);
   const auto traced = trace.literals.find(expression.position);

@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <utility>
+
 #include "sql/context/prepared_statement.h"
 #include "sql/session/row_stream.h"
 #include "txn/conflict_error.h"
@@ -15,13 +17,14 @@ Result<bool> execute_and_compare(SessionContext& context, TransactionController&
     context.settings.restore_snapshot(settings);
     context.evaluation.statement_timestamp = timestamp;
   };
+  // Statements that shared a timestamp still do.
+  std::int64_t recorded_timestamp = context.evaluation.transaction_timestamp;
+  context.evaluation.statement_timestamp = recorded_timestamp;
   for (const ReplayLog::Entry& entry : context.transaction_state.replay_log.get_entries()) {
     context.settings.restore_snapshot(entry.settings);
     // A statement that follows a row lock must be dated after the winner of that lock.
-    context.evaluation.statement_timestamp =
-        entry.statement_timestamp == context.evaluation.transaction_timestamp
-            ? entry.statement_timestamp
-            : context.read_clock();
+    if (std::exchange(recorded_timestamp, entry.statement_timestamp) != entry.statement_timestamp)
+      context.evaluation.statement_timestamp = context.read_clock();
     const auto digest = std::make_shared<ResultDigest>();
     std::shared_ptr<CachedPlan> plan = TRY(transactions.begin_query(*entry.statement));
     RowStream rows;

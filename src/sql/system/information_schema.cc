@@ -1,5 +1,6 @@
 #include <limits>
 
+#include "sql/catalog/column_collation.h"
 #include "sql/system/catalog_listing.h"
 #include "sql/system/definitions.h"
 #include "sql/system/system_catalog.h"
@@ -138,7 +139,11 @@ void add_columns_view(SystemObjects& objects) {
         }},
        {"numeric_scale", kInt4, get_numeric_scale},
        {"datetime_precision", kInt4, get_datetime_precision},
-       {"collation_name", kName, std::nullopt},
+       {"collation_name", kName,
+        [](const Item& item, const StatementContext& context) {
+          return make_optional_if(has_c_collation(*context.catalog, item.relation.id, *item.column),
+                                  std::string_view("C"));
+        }},
        {"domain_name", kName, std::nullopt},
        {"udt_schema", kName,
         [](const Item& item, const StatementContext& context) {

@@ -27,6 +27,7 @@ CREATE UNIQUE INDEX ON codes (lower(label));
 INSERT INTO codes (code, label) SELECT body, body FROM words RETURNING folded, upper(code);
 SELECT code ILIKE 'üb', code ILIKE 'üb' COLLATE "default", lower(body || code) FROM codes JOIN words ON body = code;
 SELECT attname, attcollation FROM pg_attribute WHERE attrelid = 'codes'::regclass AND attnum > 0;
+SELECT column_name, collation_name FROM information_schema.columns WHERE table_name = 'codes';
 CREATE TABLE copied_codes AS SELECT code, folded FROM codes;
 SELECT lower(code), lower(folded) FROM copied_codes;
 -- errors
