@@ -33,6 +33,8 @@ related bug. The confirmed open bugs are the README's [known issues](../README.m
 | Portals | A deferred cursor over `pg_class` uses the old counter after its transaction's `RESTART`, so its `setval` is lost |
 | Clients | psycopg got `26000` with pipelines and timeouts of 2 to 10 ms. |
 | Clients | A writer once lost all its connections without exiting. Any role can set `temp_file_limit` |
+| Clients | Under pauses, 4 of about 4,200 connections to a host list were reset instead of passed on |
+| Queries | In later messages of a block, each statement has its own `statement_timestamp()`. A stored `'_m'::regtype` changes once an enum `_m` exists |
 | Clients | A second `DISCARD ALL` in one pipeline gets `25001`. An idle timeout that an aborted block has set still applies |
 | Schema | One insert got `23505` beside `RESTART WITH nextval + 1`, and not again in 1,500 restarts. Rotations of a small table on new connections needed over 100 attempts |
 | Backups | `--verify-only` once disagreed with a restore after two clock steps. Twelve later restores agreed |
@@ -55,6 +57,7 @@ related bug. The confirmed open bugs are the README's [known issues](../README.m
 - A worker on another writer can commit before it has applied a large producer's [duplicate of its job](new-do-nothing-passes-deleted-job.md).
 - A claimed job does not protect a later search against a child that is inserted and deleted again. Nor does an
   `UPDATE` that keeps its key, against `ON CONFLICT DO NOTHING`.
+- A restore repeats an incomplete index build only in its index stage, not for an `ADD CONSTRAINT` of unknown outcome among the tables.
 - The first `FOR SHARE` of a table, in a migration, writes its marker to a page that row locks also write.
 - Thousands of waiters that each hold another lock read the whole lock table every `deadlock_timeout`.
 - A value that is taken from the old sequence during a migration, and inserted after it, can repeat.

@@ -7,7 +7,6 @@
 #include <cstdio>
 
 #include "base/check.h"
-#include "cli/client/retry.h"
 #include "tests/support/wait.h"
 
 namespace quorate {
@@ -16,7 +15,7 @@ namespace {
 constexpr auto kTimeout = std::chrono::seconds(60);
 
 client::Connection open_connection(const std::string& dsn) {
-  Result<client::Connection> connection = client::open_with_retries(dsn, kTimeout);
+  Result<client::Connection> connection = client::Connection::open(dsn, kTimeout);
   CHECK(connection, "{}", connection.error()->message);
   return std::move(*connection);
 }

@@ -1,7 +1,7 @@
 """A replayed loser of FOR UPDATE stores a statement_timestamp() from before the winner's.
 
-Each charge locks its account, and appends the newest ledger balance plus its amount. The loser's row
-then sorts before the row that it has read, so the next balance omits an acknowledged charge.
+Each charge locks its account, and appends the newest ledger balance plus its amount. The loser's
+row then sorts before the row that it has read, so the next balance omits an acknowledged charge.
 The control uses clock_timestamp().
 """
 import argparse
@@ -11,7 +11,8 @@ from harness import BugFound, run_reproduction, start_cluster
 
 LOCK_ACCOUNT = "SELECT id FROM accounts WHERE id = 1 FOR UPDATE"
 NEWEST_BALANCE = "SELECT balance FROM ledger WHERE account = 1 ORDER BY created_at DESC LIMIT 1"
-APPEND_CHARGE = f"INSERT INTO ledger (account, amount, balance) VALUES (1, %s, ({NEWEST_BALANCE}) + %s)"
+APPEND_CHARGE = ("INSERT INTO ledger (account, amount, balance)"
+                 f" VALUES (1, %s, ({NEWEST_BALANCE}) + %s)")
 
 
 def begin_charge(connection: psycopg.Connection, amount: int) -> None:

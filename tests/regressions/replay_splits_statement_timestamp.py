@@ -20,7 +20,8 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         loser, winner = cluster.open_connection(), cluster.open_connection()
         winner.execute(
             "CREATE TABLE counters (change_count int); INSERT INTO counters VALUES (0);"
-            "CREATE TABLE tariffs (id int PRIMARY KEY, valid_from timestamptz, valid_to timestamptz);"
+            "CREATE TABLE tariffs (id int PRIMARY KEY, valid_from timestamptz,"
+            " valid_to timestamptz);"
             "INSERT INTO tariffs VALUES (1, now(), NULL)"
         )
         loser.execute("SET quorate.on_conflict = replay")
@@ -36,7 +37,7 @@ def reproduce_bug(options: argparse.Namespace) -> None:
             "SELECT max(valid_from) - max(valid_to) FROM tariffs"
         ).fetchone()
         if gap:
-            raise BugFound(f"expected valid_to of tariff 1 = valid_from of tariff 2, got a gap of {gap}")
+            raise BugFound(f"expected no gap between the tariffs, got {gap}")
 
 
 if __name__ == "__main__":

@@ -52,7 +52,7 @@ def reproduce_bug(options):
             time.sleep(0.1)
         if (day_count := get_remaining_days()) != 90:
             log_lines = (cluster.data_directory / "logs" / "writer-1.log").read_text().splitlines()
-            raise BugFound(f"expected a certificate with 90 days left after SIGHUP, got {day_count}:"
+            raise BugFound(f"expected 90 remaining days after SIGHUP, got {day_count}:"
                            f" {[line for line in log_lines if 'SIGHUP' in line]}")
 
 

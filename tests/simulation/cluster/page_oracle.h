@@ -16,6 +16,7 @@ class PageOracle {
 
   // A writer has announced that it reads no snapshot older than oldest_snapshot.
   void record_release(const Snapshot& oldest_snapshot) { horizon_.unite(oldest_snapshot); }
+  void record_hold(NodeId sender, const SnapshotHold& hold);
   void record_request(NodeId requester, const PageRequest& request);
   void record_reply(NodeId replica, NodeId requester, const PageReply& reply);
 
@@ -50,6 +51,8 @@ class PageOracle {
   std::map<PageId, PageHistory> pages_;
   // No replica has been allowed to collect a version whose successor is outside this snapshot.
   Snapshot horizon_;
+  // The holds in which each node has listed later snapshots.
+  std::multimap<NodeId, SnapshotHold> listing_holds_;
   std::map<std::pair<NodeId, Nonce>, PageRequest> requests_;
 };
 

@@ -38,7 +38,7 @@ void ProtocolObserver::observe(const Envelope& envelope) {
   } else if (const auto* heartbeat = envelope.get_if<Heartbeat>()) {
     pages_.record_release(heartbeat->oldest_snapshot);
   } else if (const auto* hold = envelope.get_if<SnapshotHold>()) {
-    pages_.record_release(hold->snapshot);
+    pages_.record_hold(envelope.sender, *hold);
   } else if (const auto* request = envelope.get_if<PageRequest>()) {
     pages_.record_request(envelope.sender, *request);
   } else if (const auto* reply = envelope.get_if<PageReply>()) {

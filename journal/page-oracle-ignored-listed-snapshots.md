@@ -1,0 +1,26 @@
+# The simulator reported the collection of versions that no snapshot needed
+
+## Found by
+
+Protocol seeds 320000558 and 320002586.
+
+## Symptom
+
+`node 3 lacks a version of page 1b that no writer has released`.
+
+## Cause
+
+The check was wrong. Since [HANG-2](hang-02-page-history-grows.md), a writer lists its open snapshots, and storage collects the
+versions between them. The check knew only the oldest one. A hung disk delayed a request until its snapshot had been closed.
+
+## Fix
+
+The check also accepts the refusal of a snapshot that the requester has omitted from such a list.
+
+## Cost
+
+None.
+
+## Test
+
+Both seeds. A client's `72000` is checked separately.
