@@ -1,0 +1,44 @@
+"""A transaction block that inserts over 16 MiB with random keys loses in every retry.
+
+Such a block conflicts by page. Its retry reserves the leaves of the failed attempt, but generates
+other keys, and so writes other leaves. During each attempt, other clients insert one small row
+each. --control uses a bigserial key.
+
+Depends on timing.
+"""
+import argparse
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import psycopg
+from harness import BugFound, run_reproduction, start_cluster
+
+ATTEMPT_COUNT = 5
+CLIENT_COUNT = 40
+INSERT_INVOICES = """
+    INSERT INTO invoices (document) SELECT repeat('x', %s) FROM generate_series(1, %s)"""
+
+
+def reproduce_bug(options: argparse.Namespace) -> None:
+    key = "bigserial" if options.control else "uuid DEFAULT gen_random_uuid()"
+    with start_cluster(options, "--writers", 1) as cluster:
+        pool = ThreadPoolExecutor(CLIENT_COUNT)
+        billing = cluster.open_connection()
+        billing.execute(f"CREATE TABLE invoices (id {key} PRIMARY KEY, document text)")
+        billing.execute(INSERT_INVOICES, (200, 50_000))
+        clients = [cluster.open_connection() for _ in range(CLIENT_COUNT)]
+        for _ in range(ATTEMPT_COUNT):
+            try:
+                with billing.transaction():
+                    billing.execute(INSERT_INVOICES, (50_000, 400))
+                    inserts = [
+                        pool.submit(client.execute, INSERT_INVOICES, (5, 1)) for client in clients
+                    ]
+                    # An insert into a reserved leaf waits for the COMMIT.
+                    wait(inserts, timeout=0.1)
+                return
+            except psycopg.errors.SerializationFailure:
+                pass
+        raise BugFound(f"expected a commit, got 40001 in all {ATTEMPT_COUNT} attempts")
+
+
+run_reproduction(reproduce_bug)
