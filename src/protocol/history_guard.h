@@ -45,6 +45,11 @@ class HistoryGuard {
     [[nodiscard]] virtual std::optional<LogPositions> get_stored_positions() const = 0;
     // Returns LogHistory::get_suffix of each log.
     [[nodiscard]] virtual LogHistories get_log_histories(std::size_t chosen_epoch_count) const = 0;
+    // Returns the last entry of each log that the page store has checkpointed.
+    [[nodiscard]] virtual LogHistories get_checkpointed_histories() const = 0;
+    // Returns whether a log replica was found empty or damaged, and has not recovered since (R4).
+    // The successor of a retired node does not count.
+    [[nodiscard]] virtual bool has_lost_log() const = 0;
     // Returns nullptr if the node does not hold the log.
     [[nodiscard]] virtual const LogHistory* find_log_history(Slot slot) const = 0;
     // Returns whether one of histories conflicts with the node's log.
@@ -59,6 +64,8 @@ class HistoryGuard {
   explicit HistoryGuard(NodeContext& context) : context_(context) {}
 
   void attach_storage(Storage& storage) { storage_ = &storage; }
+  // Returns nullptr at a writer.
+  [[nodiscard]] const Storage* find_storage() const { return storage_; }
   void attach_consumer(const LogConsumer& consumer) { consumer_ = &consumer; }
   // Takes list without any check, as when it comes from the node's own WAL.
   void set_forced_restarts(ForcedRestartList list);

@@ -23,6 +23,16 @@ bool retains_replicas(const ReplicaGroup& group, const ReplicaGroup& next) {
       group.replicas, [&](const Assignment& replica) { return retains_replica(next, replica); });
 }
 
+// E4 compares a notice only with the logs that the node holds.
+bool conflicts_with_applied(const MembershipNotice& notice, const LogHistories& applied,
+                            Slot slot) {
+  const auto has_conflict = [&](const LogHistories& histories) {
+    return slot < std::min(histories.size(), applied.size()) &&
+           histories[slot].conflicts_with(applied[slot]);
+  };
+  return has_conflict(notice.histories) || has_conflict(notice.received);
+}
+
 // M3 permits a promotion without a retired node, which the planner does not create.
 bool is_direct_promotion(const Membership& current, const Membership& next) {
   return next.version == current.version + 1 &&
@@ -36,7 +46,11 @@ bool is_direct_promotion(const Membership& current, const Membership& next) {
 
 std::vector<LogEpoch> MembershipVerifier::get_last_epochs() const {
   const HistoryGuard& guard = context_.get_history_guard();
-  LogHistories received = guard.get_received_histories();
+  // The page store of a node that has lost its WAL does not start without a membership.
+  LogHistories received =
+      context_.get_placement().get_version() == 0 && guard.find_storage() != nullptr
+          ? guard.find_storage()->get_checkpointed_histories()
+          : guard.get_received_histories();
   received.resize(kSlotCount);
   std::vector<LogEpoch> epochs;
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
@@ -55,6 +69,13 @@ const MembershipVerifier::Evidence& MembershipVerifier::get_evidence(MembershipI
   return entry == evidence_.end() ? kNoEvidence : entry->second;
 }
 
+// Entries that an empty node has fetched from a survivor do not show that a group has its data.
+bool MembershipVerifier::is_holder() const {
+  const HistoryGuard& guard = context_.get_history_guard();
+  return guard.find_storage() != nullptr && !guard.find_storage()->has_lost_log() &&
+         guard.get_held_positions().value_or(LogPositions()) != LogPositions();
+}
+
 MembershipEvidence MembershipVerifier::create_evidence(
     std::span<const LogEpoch> queried_epochs) const {
   const HistoryGuard& guard = context_.get_history_guard();
@@ -69,18 +90,21 @@ MembershipEvidence MembershipVerifier::create_evidence(
   }
   for (const NodeId node : context_.get_placement().get_storage_nodes()) {
     const auto report = recorded.holders.find(node);
-    const bool is_holder =
-        node == context_.get_self()
-            ? guard.get_held_positions().value_or(LogPositions()) != LogPositions()
-            : report != recorded.holders.end() &&
-                  context_.get_time() < report->second + kHolderTimeout;
-    if (is_holder) evidence.holders.push_back(node);
+    const bool is_recently_reported =
+        report != recorded.holders.end() && context_.get_time() < report->second + kHolderTimeout;
+    if (node == context_.get_self() ? is_holder() : is_recently_reported) {
+      evidence.holders.push_back(node);
+    }
   }
   return evidence;
 }
 
 void MembershipVerifier::record_evidence(MembershipId id, const MembershipEvidence& evidence) {
   const MembershipId current = context_.get_placement().get_id();
+  const HistoryGuard& guard = context_.get_history_guard();
+  has_only_copied_data_ = current.version == 0 ? guard.find_storage() != nullptr &&
+                                                     guard.get_held_positions() == LogPositions()
+                                               : has_only_copied_data_ && !is_holder();
   const bool is_full = evidence_.size() > kMaxMembershipCount;
   std::erase_if(evidence_, [&](const auto& entry) {
     return entry.first != current && (is_full || entry.first.version <= current.version);
@@ -95,6 +119,9 @@ void MembershipVerifier::record_evidence(MembershipId id, const MembershipEviden
 bool MembershipVerifier::has_enough_holders(const Membership& next,
                                             const Evidence& evidence) const {
   const NodeId self = context_.get_self();
+  // The empty nodes of a salvage must not stay at the version of the survivor that they heard
+  // first.
+  const std::size_t min_holder_count = has_only_copied_data_ ? 1 : kMinIntactCount;
   const auto is_held = [&](const ReplicaGroup& group, const ReplicaGroup& next_group) {
     if (retains_replicas(group, next_group)) return true;
     const std::size_t holder_count = std::ranges::count_if(
@@ -106,7 +133,7 @@ bool MembershipVerifier::has_enough_holders(const Membership& next,
     // ones. It would count as a holder without having the data.
     const bool gains_replica = !group.has_node(self) &&
                                std::ranges::count(next_group.replicas, self, &Assignment::node) > 0;
-    return holder_count >= (loses_replica || gains_replica ? kMinIntactCount : 1);
+    return holder_count >= (loses_replica || gains_replica ? min_holder_count : 1);
   };
   return std::ranges::equal(context_.get_placement().get_membership().groups, next.groups, is_held);
 }
@@ -119,14 +146,22 @@ bool MembershipVerifier::is_source_ahead(const MembershipNotice& notice, Slot sl
 
 bool MembershipVerifier::is_confirmed(MembershipId id, const MembershipNotice& notice) const {
   const Membership& current = context_.get_placement().get_membership();
-  if (current.version == 0) return true;
   const Evidence& evidence = get_evidence(id);
+  if (current.version == 0) {
+    // The pages of a node that has lost its WAL have a history. All histories share the initial
+    // membership.
+    const HistoryGuard& guard = context_.get_history_guard();
+    if (guard.find_storage() == nullptr) return true;
+    return guard.get_held_positions() &&
+           (id.version == kInitialMembershipVersion ||
+            std::ranges::includes(evidence.epochs, get_last_epochs()));
+  }
   const bool releases_replicas =
       !std::ranges::equal(current.groups, notice.membership.groups, retains_replicas) &&
       !is_direct_promotion(current, notice.membership);
   // A storage node knows its applied entries only once its page store has started.
-  if (releases_replicas && (context_.get_history_guard().get_received_histories().empty() ||
-                            !has_enough_holders(notice.membership, evidence))) {
+  const LogHistories applied = context_.get_history_guard().get_received_histories();
+  if (releases_replicas && (applied.empty() || !has_enough_holders(notice.membership, evidence))) {
     return false;
   }
   // An epoch can be chosen after the commit of the next version, by replicas that do not know of
@@ -134,7 +169,8 @@ bool MembershipVerifier::is_confirmed(MembershipId id, const MembershipNotice& n
   const bool requires_every_epoch = releases_replicas || context_.get_info().slot.has_value();
   return std::ranges::all_of(get_last_epochs(), [&](const LogEpoch& epoch) {
     return evidence.epochs.contains(epoch) ||
-           (!requires_every_epoch && !is_source_ahead(notice, epoch.slot));
+           (!requires_every_epoch && !is_source_ahead(notice, epoch.slot) &&
+            !conflicts_with_applied(notice, applied, epoch.slot));
   });
 }
 

@@ -36,6 +36,8 @@ class MembershipVerifier {
   };
 
   [[nodiscard]] const Evidence& get_evidence(MembershipId id) const;
+  // Returns whether this node is a storage node with a non-empty and intact disk.
+  [[nodiscard]] bool is_holder() const;
   [[nodiscard]] bool has_enough_holders(const Membership& next, const Evidence& evidence) const;
   // Returns whether the source of notice has applied a later epoch than this node's replica of the
   // log holds, so that E4 cannot compare them.
@@ -43,6 +45,8 @@ class MembershipVerifier {
 
   const NodeContext& context_;
   std::map<MembershipId, Evidence> evidence_;
+  // The disk was empty when this process started, and the node has not become a holder since.
+  bool has_only_copied_data_ = false;
 };
 
 }  // namespace quorate

@@ -421,7 +421,7 @@ struct LogEpoch {
 struct MembershipEvidence {
   // Each is in the history of one of them.
   std::vector<LogEpoch> epochs;
-  // Those that are storage nodes with a non-empty disk.
+  // Those that are storage nodes with a non-empty and intact disk.
   std::vector<NodeId> holders;
 };
 

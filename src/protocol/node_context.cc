@@ -225,7 +225,10 @@ void NodeContext::handle_notice(NodeId sender, MembershipId membership, Membersh
 void NodeContext::handle_request(NodeId sender, MembershipId membership,
                                  const MembershipRequest& request) {
   if (const auto notice = create_notice(request.epochs)) send(sender, *notice);
-  if (membership.version == 0 || membership.version >= placement_.get_version()) return;
+  if ((membership.version == 0 && request.epochs.empty()) ||
+      membership.version >= placement_.get_version()) {
+    return;
+  }
   // The sender may reach no other node, so this one collects evidence for its next request.
   const std::size_t group_index =
       request.epochs.empty() ? loop_.generate_random()

@@ -179,6 +179,16 @@ bool LogStore::is_active() const {
       replicas_, [](const auto& entry) { return entry.second.get_durable_position().has_value(); });
 }
 
+bool LogStore::has_lost_log() const {
+  const Placement& placement = context_.get_placement();
+  return std::ranges::any_of(replicas_, [&](const auto& entry) {
+    const auto& [slot, replica] = entry;
+    const std::optional<std::size_t> index = placement.find_log_replica(slot, context_.get_self());
+    return replica.get_log().is_empty() && index &&
+           placement.get_group(slot).find_retirement(*index) == nullptr;
+  });
+}
+
 std::array<std::optional<LogPosition>, kSlotCount> LogStore::get_durable_positions() const {
   std::array<std::optional<LogPosition>, kSlotCount> positions;
   for (const auto& [slot, replica] : replicas_) {

@@ -54,6 +54,8 @@ class LogStore {
   [[nodiscard]] const WriteAheadLog& get_wal() const { return wal_; }
   [[nodiscard]] std::size_t get_bytes() const;
   [[nodiscard]] bool is_active() const;
+  // See HistoryGuard::Storage::has_lost_log.
+  [[nodiscard]] bool has_lost_log() const;
   [[nodiscard]] std::array<std::optional<LogPosition>, kSlotCount> get_durable_positions() const;
   // Includes the retired logs, and entries that are not durable yet.
   [[nodiscard]] LogPositions get_last_positions() const;

@@ -96,6 +96,14 @@ LogHistories StorageNode::get_log_histories(std::size_t chosen_epoch_count) cons
   return histories;
 }
 
+LogHistories StorageNode::get_checkpointed_histories() const {
+  LogHistories histories;
+  for (const LogProgress& applied : database_.get_checkpoint().logs) {
+    histories.push_back(make_entry_history(applied.position, applied.low_water_mark));
+  }
+  return histories;
+}
+
 void StorageNode::tick() {
   logs_.tick(database_.get_checkpoint());
   if (segments_) segments_->tick();

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <map>
 #include <random>
 #include <thread>
 
@@ -70,7 +71,6 @@ bool may_withhold_replies(const Participant& participant) {
 Result<void> check_participant(const Participant& participant,
                                const std::vector<Participant>& participants) {
   const auto& [node, report] = participant;
-  if (report.is_fenced) return make_restart_refusal(fmt::format("{} is fenced", node.name));
   for (const Participant& peer : participants) {
     // R6: nodes with different forced restarts drop each other's messages.
     const bool has_other_restarts =
@@ -80,16 +80,34 @@ Result<void> check_participant(const Participant& participant,
         !has_other_restarts) {
       return make_restart_refusal(fmt::format("{} does not reach {}", node.name, peer.node.name));
     }
-    if (report.membership != peer.report.membership) {
-      return make_restart_refusal(
-          fmt::format("{} and {} have different memberships, at versions {} and {}", node.name,
-                      peer.node.name, report.membership.version, peer.report.membership.version));
-    }
   }
   return {};
 }
 
+// Nodes with different memberships drop each other's messages (M1), so this precedes the check of
+// their links.
+Result<void> check_memberships(const std::vector<Participant>& participants) {
+  std::map<MembershipId, std::vector<std::string>> names_by_membership;
+  for (const auto& [node, report] : participants) {
+    if (report.is_fenced) return make_restart_refusal(fmt::format("{} is fenced", node.name));
+    names_by_membership[Placement(report.membership).get_id()].push_back(node.name);
+  }
+  if (names_by_membership.size() <= 1) return {};
+  std::vector<std::string> descriptions;
+  descriptions.reserve(names_by_membership.size());
+  for (const auto& [id, names] : names_by_membership) {
+    descriptions.push_back(fmt::format("version {} on {}", id.version, fmt::join(names, ", ")));
+  }
+  return make_restart_refusal(fmt::format(
+      "the nodes have different memberships: {}. Keep every directory, which may be the only copy. "
+      "Stop every node, move all directories aside except those of the latest version, start the "
+      "other "
+      "nodes with empty ones, and retry. If that is refused, do the same for an earlier version",
+      fmt::join(descriptions, "; ")));
+}
+
 Result<DiskSummaries> collect_disks(const std::vector<Participant>& participants) {
+  TRY(check_memberships(participants));
   DiskSummaries disks;
   bool is_blocked = false;
   for (const Participant& participant : participants) {

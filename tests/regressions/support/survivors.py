@@ -46,9 +46,12 @@ def run_writes(cluster: Cluster, duration_seconds: float) -> None:
 
 
 def check_staggered_salvage(
-    options: argparse.Namespace, stop_first_survivor: Callable[[Cluster], None]
+    options: argparse.Namespace,
+    stop_first_survivor: Callable[[Cluster], None],
+    *start_options: str,
+    refusal: str = REFUSAL,
 ) -> None:
-    arguments = ["--writers", 3, "--storage-nodes", 9, "--writer-threads", 1]
+    arguments = ["--writers", 3, "--storage-nodes", 9, "--writer-threads", 1, *start_options]
     with start_cluster(options, *arguments) as cluster:
         cluster.open_connection().execute(
             "CREATE TABLE counters AS SELECT 0 AS total;"
@@ -68,10 +71,10 @@ def check_staggered_salvage(
         def try_salvage() -> bool:
             result = cluster.run_cli("cluster", "force-restart", "--accept-data-loss", check=False)
             last_line = result.stdout.splitlines()[-1]
-            if result.returncode and REFUSAL in last_line:
+            if result.returncode and refusal in last_line:
                 raise BugFound(f"expected a salvage from {SURVIVORS}, got: {last_line}")
             print(last_line)
             return result.returncode == 0
 
         if not wait_until(try_salvage, 60):
-            raise RuntimeError(f"expected force-restart to succeed or to report {REFUSAL!r}")
+            raise RuntimeError(f"expected force-restart to succeed or to report {refusal!r}")

@@ -1,5 +1,7 @@
 // Disks that hold a membership in which the replicas have moved, beside disks from before (E6).
 
+#include <gtest/gtest-spi.h>
+
 #include "tests/simulation/scenarios/log_scenario.h"
 
 namespace quorate::simulation {
@@ -108,6 +110,103 @@ TEST_F(MovedReplicasTest, CopiesThatWouldGainReplicasDoNotConfirmOneDisk) {
   }
 }
 
+TEST_F(MovedReplicasTest, NodeWithoutAWalAdoptsTheCurrentMembership) {
+  add_nodes();
+  drain_old_nodes();
+  run_for(10s);
+  const NodeId node = added_nodes_.front();
+  crash(get_cluster().get_all_nodes());
+  run_for(100ms);
+  get_cluster().get_device(node).image.files.clear();
+  restart(get_cluster().get_storage_nodes());
+  wait_until_ready(added_nodes_);
+}
+
+// Node 6 is the only current survivor, and the other added nodes start empty.
+class ReplacedSurvivorTest : public MovedReplicasTest {
+ protected:
+  void SetUp() override {
+    MovedReplicasTest::SetUp();
+    run_for(10s);
+    replaced_image_ = save_images({replaced_node_});
+    add_nodes();
+    drain_old_nodes();
+    crash(get_cluster().get_all_nodes());
+    run_for(100ms);
+    restore_images(replaced_image_);
+    wipe(empty_nodes_);
+  }
+
+  const NodeId replaced_node_ = old_nodes_.front();
+  const NodeId current_node_ = added_nodes_.front();
+  const Nodes empty_nodes_ = select_storage({1, 2, 3, 4, 5, 7, 8, 9, 10, 11});
+  DeviceImages replaced_image_;
+};
+
+TEST_F(ReplacedSurvivorTest, EmptyNodesReleaseNoReplica) {
+  restart({current_node_});
+  restart(empty_nodes_);
+  run_for(3s);
+  restart({replaced_node_});
+  run_for(5s);
+  EXPECT_EQ(get_placement(replaced_node_).get_version(), kInitialMembershipVersion);
+}
+
+TEST_F(ReplacedSurvivorTest, EmptyNodesFollowTheLaterSurvivor) {
+  restart({replaced_node_});
+  restart(empty_nodes_);
+  run_for(3s);
+  restart({current_node_});
+  run_for(5s);
+  for (const NodeId node : empty_nodes_) {
+    EXPECT_EQ(get_placement(node).get_version(), get_placement(current_node_).get_version());
+  }
+}
+
+// Of nine storage nodes, 6 to 8 hold no replica of the log of writer A.
+class UnusedLogsTest : public LogScenario {
+ protected:
+  // Returns the version of a node without that log, after a notice of the next version from a disk
+  // of another history. Its last epoch and index exceed the node's by offset.
+  MembershipVersion get_version_after_notice(Epoch offset) {
+    commit(kWriterA, plan_increment({kX}));
+    run_for(1s);
+    disable_history_checks();
+    const NodeId node = get_storage_id(6);
+    const StorageNode& storage = get_cluster().find_storage(node)->storage_node;
+    const EpochRange last =
+        storage.get_history_guard().get_received_histories().front().get_last_chosen_epoch();
+    MembershipNotice notice{.membership = storage.get_placement().get_membership(),
+                            .histories = LogHistories(kSlotCount),
+                            .received = LogHistories(kSlotCount)};
+    ++notice.membership.version;
+    notice.received.front() =
+        make_entry_history({.epoch = last.epoch + offset, .index = last.last_index + offset},
+                           make_first_sequence(last.id));
+    get_cluster().get_network().inject(
+        get_storage_id(0), node, encode(Packet{Placement(notice.membership).get_id(), notice}),
+        1ms);
+    run_for(10ms);
+    return storage.get_placement().get_version();
+  }
+
+ private:
+  void adjust_options(ClusterOptions& options) override {
+    options.storage_node_count = 9;
+    options.writer_count = 1;
+  }
+};
+
+TEST_F(UnusedLogsTest, NodeRefusesAMembershipOfAConflictingHistory) {
+  EXPECT_EQ(get_version_after_notice(0), kInitialMembershipVersion);
+}
+
+// Expected failure: see journal/new-node-without-log-spreads-membership.md.
+TEST_F(UnusedLogsTest, NodeRefusesAMembershipOfALongerHistory) {
+  const MembershipVersion version = get_version_after_notice(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(version, kInitialMembershipVersion), "version");
+}
+
 // Every node then stops, and nodes 0 to 5 go back to copies.
 class DiscardedMembershipTest : public MovedReplicasTest {
  protected:
@@ -161,6 +260,22 @@ TEST_F(DiscardedMembershipTest, ActiveAddedNodesReleaseNoReplicaThatHasContinued
   restart(old_nodes_);
   restart({kWriterA});
   expect_intact_copies(3);
+}
+
+TEST_F(DiscardedMembershipTest, NodeWithoutAWalDoesNotAdoptIt) {
+  continue_copies();
+  run_for(10s);
+  crash(get_cluster().get_all_nodes());
+  run_for(100ms);
+  const NodeId node = old_nodes_.front();
+  get_cluster().get_device(node).image.files.clear();
+  restart(added_nodes_);
+  restart({node});
+  run_for(3s);
+  EXPECT_EQ(get_placement(node).get_version(), 0);
+  crash(added_nodes_);
+  restart(old_nodes_);
+  expect_intact_copies(2);
 }
 
 // These disks equal those of nodes that were down during the moves.
