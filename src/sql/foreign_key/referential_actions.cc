@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
+#include <set>
 #include <tuple>
 #include <utility>
 
@@ -194,6 +196,35 @@ Result<void> run_deferred_check(SessionContext& context, const DeferredCheck& ch
   return check_key(context, event);
 }
 
+// An entry of DeferredChecks without a key records that SET CONSTRAINTS has run the earlier checks
+// of its constraint. A rollback to a savepoint removes it, which makes them pending again.
+bool is_completion_marker(const DeferredCheck& check) {
+  return check.key.empty();
+}
+
+// Visits the checks whose constraint exists. is_pending is false if SET CONSTRAINTS has run check.
+Result<void> visit_deferred_checks(
+    SessionContext& context,
+    absl::FunctionRef<Result<void>(const DeferredCheck& check, ForeignKeyReference constraint,
+                                   bool is_pending)>
+        visit) {
+  const DeferredChecks& checks = context.transaction_state.execution.deferred_checks;
+  std::map<ObjectId, std::size_t> remaining_marker_counts;
+  TRY(checks.visit_checks(context, [&](const DeferredCheck& check) -> Result<void> {
+    if (is_completion_marker(check)) ++remaining_marker_counts[check.foreign_key_id];
+    return {};
+  }));
+  return checks.visit_checks(context, [&](const DeferredCheck& check) -> Result<void> {
+    std::size_t& marker_count = remaining_marker_counts[check.foreign_key_id];
+    if (is_completion_marker(check)) {
+      --marker_count;
+      return {};
+    }
+    const std::optional<ForeignKeyReference> constraint = find_constraint(*context.catalog, check);
+    return constraint ? visit(check, *constraint, marker_count == 0) : Result<void>();
+  });
+}
+
 bool names_table(const SessionContext& context, const ast::QualifiedName& name, ObjectId table_id) {
   return context.resolve_visible_relation(name.schema, name.name)
              .map(get_relation_id)
@@ -266,44 +297,52 @@ Result<void> enforce_foreign_keys(SessionContext& context) {
 
 Result<void> run_deferred_checks(SessionContext& context, bool is_commit) {
   const auto restore_mode = validate_reads(context);
-  const DeferredChecks& checks = context.transaction_state.execution.deferred_checks;
-  return checks.visit_checks(context, [&](const DeferredCheck& check) -> Result<void> {
-    const std::optional<ForeignKeyReference> constraint = find_constraint(*context.catalog, check);
-    if (!constraint || (!is_commit && context.transaction_state.constraint_modes.is_deferred(
-                                          *constraint->foreign_key))) {
-      return {};
+  std::set<ObjectId> completed_key_ids;
+  const auto run_check = [&](const DeferredCheck& check, ForeignKeyReference constraint,
+                             bool is_pending) -> Result<void> {
+    if (!is_commit) {
+      if (context.transaction_state.constraint_modes.is_deferred(*constraint.foreign_key))
+        return {};
+      if (is_pending) completed_key_ids.insert(check.foreign_key_id);
     }
-    return run_deferred_check(context, check, *constraint);
-  });
+    return run_deferred_check(context, check, constraint);
+  };
+  TRY(visit_deferred_checks(context, run_check));
+  for (const ObjectId foreign_key_id : completed_key_ids) {
+    TRY(context.transaction_state.execution.deferred_checks.add_check(
+        context,
+        {Kind::kChildRewrite, /*table_id=*/0, foreign_key_id, /*key=*/{}, TreeId::kNone, {}}));
+  }
+  return {};
 }
 
 Result<void> check_no_deferred_keys(SessionContext& context, const ast::DdlStatement& statement) {
   const auto* alteration = std::get_if<ast::AlterTable>(&statement.body);
   const std::span<const ast::QualifiedName> targets = list_removal_targets(statement);
   if (alteration == nullptr && targets.empty()) return {};
-  const DeferredChecks& checks = context.transaction_state.execution.deferred_checks;
-  return checks.visit_checks(context, [&](const DeferredCheck& check) -> Result<void> {
-    const std::optional<ForeignKeyReference> constraint = find_constraint(*context.catalog, check);
-    if (!constraint) return {};
-    const ForeignKey& foreign_key = *constraint->foreign_key;
-    if (alteration != nullptr && changes_column_type(context, *alteration, *constraint)) {
-      return make_error(ErrorCode::kObjectInUse,
-                        R"(cannot change a column type of table "{}" in a transaction that has )"
-                        R"(deferred a check of constraint "{}")",
-                        alteration->table.name, foreign_key.name);
-    }
-    const bool discards_check =
-        (alteration != nullptr && drops_constraint(context, *alteration, *constraint)) ||
-        names_changed_table(context, targets, check, foreign_key);
-    if (!discards_check) return {};
-    // checks includes those that SET CONSTRAINTS has already run, so only a violation is pending.
-    const auto restore_mode = validate_reads(context);
-    Result<void> result = run_deferred_check(context, check, *constraint);
-    if (result || result.error()->code != ErrorCode::kForeignKeyViolation) return result;
-    return make_error(ErrorCode::kObjectInUse,
-                      R"(cannot {} while a deferred check of constraint "{}" is pending)",
-                      statement.tag, foreign_key.name);
-  });
+  return visit_deferred_checks(
+      context,
+      [&](const DeferredCheck& check, ForeignKeyReference constraint,
+          bool is_pending) -> Result<void> {
+        const ForeignKey& foreign_key = *constraint.foreign_key;
+        if (alteration != nullptr && changes_column_type(context, *alteration, constraint)) {
+          return make_error(
+              ErrorCode::kObjectInUse,
+              R"(cannot change a column type of table "{}" in a transaction that has )"
+              R"(deferred a check of constraint "{}")",
+              alteration->table.name, foreign_key.name);
+        }
+        const bool discards_check =
+            (alteration != nullptr && drops_constraint(context, *alteration, constraint)) ||
+            names_changed_table(context, targets, check, foreign_key);
+        if (!is_pending || !discards_check) return {};
+        const auto restore_mode = validate_reads(context);
+        Result<void> result = run_deferred_check(context, check, constraint);
+        if (result || result.error()->code != ErrorCode::kForeignKeyViolation) return result;
+        return make_error(ErrorCode::kObjectInUse,
+                          R"(cannot {} while a deferred check of constraint "{}" is pending)",
+                          statement.tag, foreign_key.name);
+      });
 }
 
 }  // namespace quorate
