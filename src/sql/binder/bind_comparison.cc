@@ -131,6 +131,7 @@ std::optional<Type> find_list_type(const Expression& subject,
 }
 
 bool is_outer_column(const Scope& scope, plan::Slot slot) {
+  if (scope.shares_parent_level) return is_outer_column(*scope.parent, slot);
   for (const Scope* outer = scope.parent; outer != nullptr; outer = outer->parent) {
     if (outer->calls != nullptr && outer->calls->has_group_result({slot})) return true;
     for (const ScopeTable& table : outer->tables) {

@@ -103,7 +103,9 @@ class FromBinder {
   // Binds item as the right side of a join, where it can refer to left.
   Result<BoundFrom> bind_right_item(const ast::FromItem& item, const Scope& lateral,
                                     BoundFrom& left) {
-    Scope scope{.parent = &lateral, .tables = std::move(left.tables)};
+    Scope scope{.parent = &lateral,
+                .tables = std::move(left.tables),
+                .shares_parent_level = &lateral != &outer_};
     Result<BoundFrom> right = bind_item(item, scope);
     left.tables = std::move(scope.tables);
     return right;
@@ -124,7 +126,9 @@ class FromBinder {
 
   Result<BoundFrom> bind_source(const ast::TableFunction& function, const std::string& alias,
                                 const Scope& lateral) {
-    BoundFrom result = TRY(bind_table_function(function, alias, lateral));
+    // The arguments belong to this query, even if no item precedes the function.
+    const Scope scope{.parent = &lateral, .shares_parent_level = &lateral != &outer_};
+    BoundFrom result = TRY(bind_table_function(function, alias, scope));
     if (has_volatile_expression(result.root) && get_outer_slots(result.root).empty()) {
       result.root = materialize_rows(std::move(result.root), result.tables[0]);
     }

@@ -85,6 +85,8 @@ struct Scope {
   std::vector<CommonTableEntry*> common_tables;
   // Set if tables is the FROM clause of a SELECT.
   ExtractedCalls* calls = nullptr;
+  // The tables of parent are earlier items of the same FROM clause.
+  bool shares_parent_level = false;
 };
 
 // Gives the columns consecutive slots.

@@ -23,3 +23,16 @@ SELECT 0.1::real IN (rank() OVER (ORDER BY id) / 10.0, 7), 0.1::real IN (sum(id)
 SELECT 0.1::real IN (sum(count(*)) OVER () / 10.0, 7), 0.1::real IN (sum(count(id)) OVER () / 10.0, 7) FROM rates;
 SELECT 0.1::real IN (generate_series(1, 2) / 10.0, 7) FROM rates;
 SELECT id FROM rates GROUP BY id HAVING 0.1::real IN (count(*) / 10.0, 7) AND id IN (count(*), '5');
+
+-- The arguments of a function in FROM belong to the query that has the FROM clause.
+SELECT (SELECT x FROM unnest(ARRAY[day IN (moment, '2026-01-01 12:00')]) x) FROM rates;
+SELECT (SELECT x FROM unnest(ARRAY[0.1::real IN (amount, 0.1)]) x) FROM rates;
+SELECT (SELECT x FROM unnest(ARRAY[0.1::real IN (max(amount), 0.1)]) x) FROM rates;
+SELECT (SELECT x FROM coalesce(0.1::real IN (max(amount), 0.1)) x), (SELECT x FROM abs(sum(id)) x) FROM rates;
+SELECT (SELECT sum(x) FROM unnest(array_agg(id)) x) FROM rates;
+SELECT x FROM rates, unnest(ARRAY[0.1::real IN (amount, 0.1)]) x;
+SELECT x FROM rates, (SELECT 1) a CROSS JOIN unnest(ARRAY[0.1::real IN (amount, 0.1)]) x;
+SELECT x FROM rates, LATERAL (SELECT * FROM unnest(ARRAY[0.1::real IN (amount, 0.1)]) x) l;
+
+-- errors
+SELECT (SELECT x FROM abs(count(*)) x) FROM rates;
