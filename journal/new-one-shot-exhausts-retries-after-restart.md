@@ -1,4 +1,4 @@
-# After a full restart, autocommit updates use all their retries
+# After a full restart, autocommit updates used all their retries
 
 ## Found by
 
@@ -11,17 +11,21 @@ clients. Three runs had 32 to 62 such errors in 16 restarts.
 
 ## Cause
 
-Not established. The duration fits 100 re-executions of 2 ms.
+A restarted replica does not vote until it has passed its fence (V6), but it sent turn notices. A log of the rejections
+showed two replicas that voted, both for one writer's attempt, which waited for the other four. Another writer's attempt
+was rejected by those two, and aborted as a split vote. The four fenced replicas had no vote on the page, so their notices
+granted the next turn at once. This repeated every 3 ms.
 
 ## Fix
 
-None. Synchronizing with the other writers before each re-execution after the 16th did not help, so an outdated base
-version is probably not the cause.
+A replica sends no turn notice until it has passed its fence. It keeps the claim, and answers its next renewal.
+
+Synchronizing with the other writers before each re-execution had not helped, because the base version was current.
 
 ## Cost
 
-None.
+A turn can start up to one renewal interval, usually 40 ms, after the fourth replica starts to vote.
 
 ## Test
 
-`tests/known_issues/one_shot_exhausts_retries_after_full_restart.py`
+`VoteTest.RestartedReplicasGrantNoTurnBeforeTheyVote` in `tests/simulation/scenarios/vote_test.cc`

@@ -28,7 +28,7 @@ SegmentReplica::SegmentReplica(NodeContext& context, const StorageOptions& optio
       progress_(progress),
       max_held_bytes_(options.max_held_bytes),
       pages_(context, options, database),
-      votes_(context, pages_),
+      votes_(context, pages_, fence_),
       inventory_(database.get_checkpoint()),
       copier_(context, options, database, inventory_, progress),
       repairer_(context, options, database, inventory_, progress),

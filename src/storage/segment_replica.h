@@ -127,6 +127,7 @@ class SegmentReplica final : private LogConsumer {
   const ClusterProgress& progress_;
   std::size_t max_held_bytes_;
   PageStore pages_;
+  VotingFence fence_;
   VoteTable votes_;
   SegmentInventory inventory_;
   PageCopier copier_;
@@ -136,7 +137,6 @@ class SegmentReplica final : private LogConsumer {
   SegmentReclaimer reclaimer_;
   SnapshotRetention retention_;
   SalvageRetention salvage_retention_;
-  VotingFence fence_;
   ReplicaRanking ranking_;
   LogProber prober_;
   LogFetcher fetcher_;

@@ -12,10 +12,13 @@ constexpr std::size_t kMaxAnnouncedRedoBytes = 2 * kPageBytes;
 
 }  // namespace
 
-VoteTable::VoteTable(NodeContext& context, const PageStore& pages)
-    : context_(context), pages_(pages), claims_(context, [this](const Claim& claim, Slot claimant) {
-        return build_notice(claim, claimant);
-      }) {}
+VoteTable::VoteTable(NodeContext& context, const PageStore& pages, const VotingFence& fence)
+    : context_(context),
+      pages_(pages),
+      fence_(fence),
+      claims_(context,
+              [this](const Claim& claim, Slot claimant) { return build_notice(claim, claimant); }) {
+}
 
 std::unique_ptr<VoteTable::HeldAttempt> VoteTable::decode_attempt(Decoder& decoder, Epoch epoch) {
   auto attempt = std::make_unique<HeldAttempt>();
@@ -190,6 +193,8 @@ void VoteTable::handle(const AbortNotice& notice) {
 }
 
 std::optional<TurnNotice> VoteTable::build_notice(const Claim& claim, Slot claimant) const {
+  // A notice predicts a vote. A renewal of the claim gets one after the fence is passed.
+  if (!fence_.is_passed()) return std::nullopt;
   const PageId page = claim.page;
   const KnownVersion known = pages_.get_newest_version(page);
   TurnNotice notice{.page = page, .version = known.version, .author = known.origin.slot};

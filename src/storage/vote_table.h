@@ -10,6 +10,7 @@
 #include "storage/checkpoint.h"
 #include "storage/claim_table.h"
 #include "storage/page_store.h"
+#include "storage/voting_fence.h"
 
 namespace quorate {
 
@@ -17,7 +18,7 @@ namespace quorate {
 // it is in memory only; see VotingFence for what a restart does about that.
 class VoteTable {
  public:
-  VoteTable(NodeContext& context, const PageStore& pages);
+  VoteTable(NodeContext& context, const PageStore& pages, const VotingFence& fence);
 
   [[nodiscard]] ClaimTable& get_claims() { return claims_; }
 
@@ -79,6 +80,7 @@ class VoteTable {
 
   NodeContext& context_;
   const PageStore& pages_;
+  const VotingFence& fence_;
   ClaimTable claims_;
   std::array<HeldAttempts, kSlotCount> attempts_;
   PageMap<absl::InlinedVector<Vote, 1>> votes_{kReservedPageCount};

@@ -65,6 +65,33 @@ TEST_F(VoteTest, RestartedReplicasDoNotVoteAgainOnTheSameBase) {
   EXPECT_EQ(read_number(kWriterC, kX), 2);
 }
 
+TEST_F(VoteTest, RestartedReplicasGrantNoTurnBeforeTheyVote) {
+  EXPECT_EQ(read_number(kWriterA, kX), 0);
+  EXPECT_EQ(read_number(kWriterB, kX), 0);
+  const RuleId late_fences = hold<FenceReply>(kAnyNode, kAnyNode);
+  restart(select_storage({2, 3, 4, 5}));
+  run_for(500ms);
+  const TransactionRecord& first = start(kWriterA, plan_increment({kX}));
+  wait_for_message<VoteReply>(select_storage({0, 1}));
+  run_for(5ms);
+  int request_count = 0;
+  const RuleId counter =
+      add_rule<VoteRequest>({kWriterB}, select_storage({0}), [&](const Envelope& /*envelope*/) {
+        ++request_count;
+        return true;
+      });
+  const TransactionRecord& second = start(kWriterB, plan_increment({kX}));
+  run_for(600ms);
+  remove_rule(counter);
+  EXPECT_EQ(request_count, 1);
+  EXPECT_FALSE(second.has_ended());
+
+  remove_rule(late_fences);
+  EXPECT_EQ(wait_for_outcome(first), Outcome::kCommitted);
+  EXPECT_EQ(wait_for_outcome(second), Outcome::kCommitted);
+  EXPECT_EQ(read_number(kWriterC, kX), 2);
+}
+
 TEST_F(VoteTest, DeposedProcessCannotValidateAgainstItsSuccessorsWrite) {
   EXPECT_EQ(read_number(kWriterA, kX), 0);
   // Writer A and nodes 0 to 3 do not learn that the epoch ends.
