@@ -2,7 +2,7 @@
 
 ## Found by
 
-Protocol seeds 320000558 and 320002586.
+Protocol seed 320000558.
 
 ## Symptom
 
@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-Both seeds. A client's `72000` is checked separately.
+That seed. A client's `72000` is checked separately.

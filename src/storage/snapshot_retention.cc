@@ -33,7 +33,11 @@ void SnapshotRetention::handle(const Heartbeat& heartbeat) {
 
 void SnapshotRetention::handle(const SnapshotHold& hold) {
   WriterState& known = writers_.try_emplace(hold.slot, WriterState{.hold = hold}).first->second;
-  if (hold.age_ticks == 0) {
+  if (hold.age_ticks == 0 && !hold.snapshot.includes(known.hold.snapshot)) {
+    // It can be from a replaced process, whose list omits the snapshots of its successor.
+    known.hold.snapshot.intersect(hold.snapshot);
+    known.hold.later_snapshots.clear();
+  } else if (hold.age_ticks == 0) {
     // A writer without a quorum sends these too, so they do not count as heartbeats.
     known.hold.snapshot = hold.snapshot;
     known.hold.later_snapshots = hold.later_snapshots;

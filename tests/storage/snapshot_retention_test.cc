@@ -26,5 +26,21 @@ TEST(SnapshotRetentionTest, LaggingNodeCollectsNothingBesideALongSnapshot) {
   EXPECT_EQ(retention.take_due_snapshots(recent).value_or(RetainedSnapshots()).recent, recent);
 }
 
+TEST(SnapshotRetentionTest, HoldOfAReplacedProcessReleasesNoSnapshotOfItsSuccessor) {
+  ManualEventLoop loop;
+  NullNetwork network;
+  NodeContext context({.nodes = {{}}}, NodeId(), loop, network, [] {});
+  SnapshotRetention retention(context, kMaxSnapshotAge, /*collection_delay=*/{});
+  const Snapshot successor_snapshot{{50}};
+  const Snapshot applied{{100}};
+  retention.handle(Heartbeat{.oldest_snapshot = successor_snapshot});
+  retention.handle(SnapshotHold{.snapshot = {{10}}, .later_snapshots = {applied}});
+  ASSERT_FALSE(retention.take_due_snapshots(applied));
+
+  const RetainedSnapshots retained =
+      retention.take_due_snapshots(applied).value_or(RetainedSnapshots{.recent = applied});
+  EXPECT_TRUE(successor_snapshot.includes(retained.recent));
+}
+
 }  // namespace
 }  // namespace quorate
