@@ -1,0 +1,68 @@
+"""A rollback to disk copies that were taken at different times violates a foreign key.
+
+Of nine nodes, storage-1 to storage-6 hold log 0 and are copied first. Writer 1 then inserts an
+invoice, and writer 2 a payment for it. Then storage-7 to storage-9 are copied. After the rollback,
+log 1 has an entry whose dependency in log 0 is missing, and a new marker takes that index.
+The control copies all nodes after the commits.
+
+A checkpoint between the copies exposes the loss.
+Depends on timing.
+"""
+import argparse
+import shutil
+import signal
+import subprocess
+import time
+
+from harness import BugFound, Cluster, run_reproduction, start_cluster
+
+EARLY_NODES = [f"storage-{number}" for number in range(1, 7)]
+LATE_NODES = [f"storage-{number}" for number in range(7, 10)]
+
+
+def copy_directories(cluster: Cluster, names: list[str]) -> None:
+    cluster.signal_nodes(signal.SIGSTOP, *names)
+    time.sleep(0.05)
+    for name in names:
+        shutil.copytree(cluster.data_directory / name, cluster.data_directory.parent / name)
+    cluster.signal_nodes(signal.SIGCONT, *names)
+
+
+def reproduce_bug(options: argparse.Namespace) -> None:
+    arguments = ["--writers", 2, "--storage-nodes", 9, "--segments", 3, "--writer-threads", 1]
+    with start_cluster(options, *arguments) as cluster:
+        first, second = cluster.open_connection(0), cluster.open_connection(1)
+        first.execute(
+            "CREATE TABLE invoices (id int PRIMARY KEY);"
+            "CREATE TABLE payments (invoice_id int REFERENCES invoices);"
+            "INSERT INTO invoices VALUES (0); INSERT INTO payments VALUES (0)"
+        )
+        time.sleep(7)
+        if not options.control:
+            copy_directories(cluster, EARLY_NODES)
+        first.execute("INSERT INTO invoices VALUES (1)")
+        second.execute("INSERT INTO payments VALUES (1)")
+        time.sleep(0.05)
+        copy_directories(cluster, LATE_NODES + (EARLY_NODES if options.control else []))
+        cluster.kill_nodes()
+        for name in EARLY_NODES + LATE_NODES:
+            shutil.rmtree(cluster.data_directory / name)
+            shutil.move(options.scratch_directory / name, cluster.data_directory / name)
+
+        try:
+            cluster.run_cli("cluster", "start", timeout=20)
+        except (RuntimeError, subprocess.TimeoutExpired):
+            print(cluster.run_cli("cluster", "status", check=False).stdout)
+            return
+        with cluster.open_connection() as connection:
+            invoices = connection.execute("TABLE invoices").fetchall()
+            payments = connection.execute("TABLE payments").fetchall()
+        if not set(payments) <= set(invoices):
+            raise BugFound(
+                f"expected a refused start or no payment without its invoice, got invoices"
+                f" {invoices} and payments {payments}"
+            )
+
+
+if __name__ == "__main__":
+    run_reproduction(reproduce_bug)
