@@ -47,6 +47,8 @@ related bug. The confirmed open bugs are the README's [known issues](../README.m
 | Speed | Contended one-shot transactions with a `CACHE 1` sequence make 380 commits/s, against 2,240 at `9e4685c`. Single TPC-C transactions took 2 to 7 s on a busy machine |
 | Speed | A large one-shot upsert took 26 s, and 70 s beside schema changes. Under faults, two other requests took 30 s |
 | Dumps | `pg_dump` of a cluster that was upgraded from 0.1.0 omits its `lc_ctype` of `C` |
+| Commands | An integer option with a leading zero is octal: `--writers 010` gives 8. A wiped node whose `zone` was edited keeps its old zone's replicas |
+| Locks | With 5 ms between zones and two replicas cut off, large `SERIALIZABLE` transactions lost 6 to 10 times |
 | TLS | `add-node` refuses the `ca.key` of the second certificate in a `ca.crt` |
 | Storage | A paused node logged `lack committed versions` without a disk fault |
 | Upgrades | The package still has version 0.1.0 |
@@ -58,6 +60,7 @@ related bug. The confirmed open bugs are the README's [known issues](../README.m
 - A claimed job does not protect a later search against a child that is inserted and deleted again. Nor does an
   `UPDATE` that keeps its key, against `ON CONFLICT DO NOTHING`.
 - A restore repeats an incomplete index build only in its index stage, not for an `ADD CONSTRAINT` of unknown outcome among the tables.
+- A child insert inside an open `FOR UPDATE` of its parent may [pass it](new-shared-lock-passes-open-update.md) too. A rebased pipeline may keep an old `statement_timestamp()`.
 - The first `FOR SHARE` of a table, in a migration, writes its marker to a page that row locks also write.
 - Thousands of waiters that each hold another lock read the whole lock table every `deadlock_timeout`.
 - A value that is taken from the old sequence during a migration, and inserted after it, can repeat.
