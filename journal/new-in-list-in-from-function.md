@@ -20,6 +20,9 @@ of a nested join, where earlier items of the same clause counted as an enclosing
 A function's arguments have a scope of their own, and `Scope::shares_parent_level` joins the scopes of one `FROM` clause
 into one query level. An aggregate in those arguments that reads no outer column now gets `42803`, as in PostgreSQL.
 
+At first, an outer aggregate with a subquery got `0A000` there. A tester showed that, report `deferred-check-fixes`. The
+check now passes over the empty scope.
+
 ## Cost
 
 None.

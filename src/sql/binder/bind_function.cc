@@ -178,6 +178,13 @@ Result<plan::AggregateCall> bind_ordered_set_call(
   return call;
 }
 
+// Passes over a scope that adds no name, such as that of the arguments of a first FROM item.
+const ExtractedCalls* find_adjacent_calls(const Scope& scope) {
+  const bool is_empty =
+      scope.calls == nullptr && scope.tables.empty() && scope.common_tables.empty();
+  return is_empty && scope.parent != nullptr ? scope.parent->calls : scope.calls;
+}
+
 Result<Expression> extract_aggregate(const Clause& clause, const ast::FunctionCall& syntax,
                                      std::span<const ast::Expression> arguments) {
   const Clause argument_clause{clause.state, clause.scope, "arguments of an aggregate"};
@@ -198,7 +205,8 @@ Result<Expression> extract_aggregate(const Clause& clause, const ast::FunctionCa
         fmt::format("{} with a volatile argument or a column as its fraction", syntax.name.name));
   }
   // The subquery could read a common table that the enclosing query does not have.
-  if (&owner != clause.scope.calls && state.plan.subqueries.size() != subquery_count) {
+  if (&owner != find_adjacent_calls(clause.scope) &&
+      state.plan.subqueries.size() != subquery_count) {
     return make_unsupported_error("a subquery in an aggregate that belongs to an enclosing query");
   }
   const Type type = call.aggregate.result_type;

@@ -30,6 +30,7 @@ SELECT (SELECT x FROM unnest(ARRAY[0.1::real IN (amount, 0.1)]) x) FROM rates;
 SELECT (SELECT x FROM unnest(ARRAY[0.1::real IN (max(amount), 0.1)]) x) FROM rates;
 SELECT (SELECT x FROM coalesce(0.1::real IN (max(amount), 0.1)) x), (SELECT x FROM abs(sum(id)) x) FROM rates;
 SELECT (SELECT sum(x) FROM unnest(array_agg(id)) x) FROM rates;
+SELECT (SELECT sum(x) FROM unnest(array_agg(id) FILTER (WHERE id IN (SELECT id FROM rates))) x) FROM rates;
 SELECT x FROM rates, unnest(ARRAY[0.1::real IN (amount, 0.1)]) x;
 SELECT x FROM rates, (SELECT 1) a CROSS JOIN unnest(ARRAY[0.1::real IN (amount, 0.1)]) x;
 SELECT x FROM rates, LATERAL (SELECT * FROM unnest(ARRAY[0.1::real IN (amount, 0.1)]) x) l;
