@@ -292,7 +292,11 @@ void LogStore::exclude_nodes(std::span<const NodeId> nodes) {
 
 void LogStore::record_applied(NodeId witness, const LogPositions& applied) {
   for (auto& [slot, replica] : replicas_) {
-    replica.get_restart().record_applied(witness, applied.at(slot));
+    LogPosition position = applied.at(slot);
+    // A dependency has no epoch, but it has at least that of an earlier chosen entry.
+    const LogPosition chosen = replica.get_log().get_entries().get_chosen();
+    if (position.epoch == 0 && position.index > chosen.index) position.epoch = chosen.epoch;
+    replica.get_restart().record_applied(witness, position);
   }
 }
 

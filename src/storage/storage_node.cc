@@ -23,6 +23,26 @@ Slot get_slot(const T& message) {
   }
 }
 
+// E1: a writer has applied the dependencies of each entry, even of an unchosen one. The replicas
+// of a log that this node does not hold may have no other evidence of them.
+void send_dependencies(NodeContext& context, const LogStore& logs) {
+  Snapshot dependencies;
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    if (const CommitLog* const log = logs.find_entries(slot)) {
+      dependencies.unite(log->get_last_header().dependencies);
+    }
+  }
+  LogPositions applied;
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    if (logs.find_entries(slot) == nullptr) applied.at(slot).index = dependencies[slot];
+  }
+  if (applied == LogPositions()) return;
+  context.send(context.get_placement().get_storage_nodes(),
+               SyncRequest{.applied = applied,
+                           .sender = context.get_process(),
+                           .tick_count = context.get_tick_count()});
+}
+
 }  // namespace
 
 StorageNode::StorageNode(const Topology& topology, NodeId self, StorageOptions options,
@@ -105,6 +125,7 @@ LogHistories StorageNode::get_checkpointed_histories() const {
 }
 
 void StorageNode::tick() {
+  if (!logs_.is_active()) send_dependencies(context_, logs_);
   logs_.tick(database_.get_checkpoint());
   if (segments_) segments_->tick();
   if (!context_.is_heartbeat_tick()) return;

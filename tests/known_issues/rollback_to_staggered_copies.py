@@ -2,7 +2,8 @@
 
 Of nine nodes, storage-1 to storage-6 hold log 0 and are copied first. Writer 1 then inserts an
 invoice, and writer 2 a payment for it. Then storage-7 to storage-9 are copied. After the rollback,
-log 1 has an entry whose dependency in log 0 is missing, and a new marker takes that index.
+log 1 has an entry whose dependency in log 0 is missing, and a new marker takes that index if
+log 0 restarts before the last three nodes run.
 The control copies all nodes after the commits.
 
 A checkpoint between the copies exposes the loss.
@@ -13,8 +14,9 @@ import shutil
 import signal
 import subprocess
 import time
+from pathlib import Path
 
-from harness import BugFound, Cluster, run_reproduction, start_cluster
+from harness import BugFound, Cluster, run_reproduction, start_cluster, wait_until
 
 EARLY_NODES = [f"storage-{number}" for number in range(1, 7)]
 LATE_NODES = [f"storage-{number}" for number in range(7, 10)]
@@ -44,19 +46,33 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         second.execute("INSERT INTO payments VALUES (1)")
         time.sleep(0.05)
         copy_directories(cluster, LATE_NODES + (EARLY_NODES if options.control else []))
+        commands = {
+            name: Path(f"/proc/{node['pid']}/cmdline").read_text().split("\0")[:-1]
+            for name, node in cluster.get_nodes().items()
+        }
         cluster.kill_nodes()
         for name in EARLY_NODES + LATE_NODES:
             shutil.rmtree(cluster.data_directory / name)
             shutil.move(options.scratch_directory / name, cluster.data_directory / name)
 
+        processes = []
         try:
-            cluster.run_cli("cluster", "start", timeout=20)
-        except (RuntimeError, subprocess.TimeoutExpired):
-            print(cluster.run_cli("cluster", "status", check=False).stdout)
-            return
-        with cluster.open_connection() as connection:
-            invoices = connection.execute("TABLE invoices").fetchall()
-            payments = connection.execute("TABLE payments").fetchall()
+            for name in EARLY_NODES + LATE_NODES + ["writer-1", "writer-2"]:
+                if name == LATE_NODES[0]:
+                    time.sleep(3)
+                processes.append(subprocess.Popen(
+                    commands[name], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+                ))
+            if not wait_until(lambda: cluster.get_nodes()["writer-1"]["state"] == "up", 15):
+                print(cluster.run_cli("cluster", "status", check=False).stdout)
+                return
+            with cluster.open_connection() as connection:
+                invoices = connection.execute("TABLE invoices").fetchall()
+                payments = connection.execute("TABLE payments").fetchall()
+        finally:
+            for process in processes:
+                process.kill()
+                process.wait()
         if not set(payments) <= set(invoices):
             raise BugFound(
                 f"expected a refused start or no payment without its invoice, got invoices"

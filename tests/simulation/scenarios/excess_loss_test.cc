@@ -94,6 +94,35 @@ TEST_F(ExcessLossTest, OneCheckpointAheadOfEveryWalPreventsTheRestart) {
   EXPECT_EQ(read_number(kWriterB, kX), 4);
 }
 
+class StaggeredCopiesTest : public ExcessLossTest {
+ protected:
+  void adjust_options(ClusterOptions& options) override { options.storage_node_count = 9; }
+};
+
+// Nodes 0 to 5 hold log 0. Only the WALs of the others hold the entry that depends on the lost one.
+TEST_F(StaggeredCopiesTest, DependencyInAnotherLogPreventsTheRestart) {
+  const Nodes witnesses = select_storage({6, 7, 8});
+  DeviceImages images = commit_after_copying_disks(1);
+  commit(kWriterB, plan_increment({kX}));
+  run_for(100ms);
+  crash(get_cluster().get_all_nodes());
+  for (const NodeId node : witnesses) {
+    images.at(node).files = get_cluster().get_device(node).image.files;
+  }
+  restore_images(images);
+  const RuleId held_replies = hold<RestartReply>(kAnyNode, kAnyNode);
+  restart(get_storage());
+  run_for(200ms);
+  remove_rule(held_replies);
+  restart({kWriterB});
+  run_for(2s);
+  expect_refusal();
+  for (const NodeId node : get_other_storage(witnesses)) {
+    EXPECT_THAT(witnesses,
+                testing::Contains(get_obstacles(node).lost_entry.value_or(AppliedEntry()).witness));
+  }
+}
+
 class DamagedWitnessTest : public ExcessLossTest {
  protected:
   static constexpr NodeId kWitness = get_storage_id(5);
