@@ -26,7 +26,8 @@ have found.
 Each move after a write reads one marker for each written claim, and compares the earlier searches. A transaction with
 400 claims beside a steady producer took 3.1 s, and 3.2 s before. Neither it nor 60 transactions with 4 claims failed.
 
-From reading the code, a worker that outgrows its write buffer after the move does not check these records.
+The first version [was quadratic](new-snapshot-move-compares-all-searches.md) beside other updates, and
+[omitted workers that leave their write buffer](new-unbuffered-worker-forgets-missed-job.md).
 
 ## Test
 

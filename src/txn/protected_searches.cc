@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <set>
+#include <tuple>
 
 #include "btree/search.h"
 #include "txn/key_markers.h"
@@ -158,6 +159,62 @@ class LockRivalCheck {
   std::set<std::string_view> referenced_rows_;
 };
 
+// Returns the searches that follow an erase, have missed no row so far, and have a changed leaf in
+// later_view. They are ordered by tree and first key.
+std::vector<KeyRead*> list_searches_to_compare(RowTransaction& transaction, ReadView& later_view) {
+  const RowBuffer& writes = transaction.get_writes();
+  std::size_t erase_index = 0;
+  while (erase_index < writes.get_write_count() && writes.get_write(erase_index).value) {
+    ++erase_index;
+  }
+  std::vector<KeyRead*> searches;
+  for (KeyRead& read : transaction.get_reads()) {
+    if (read.statement_number != 0 && read.write_count > erase_index && !read.has_missed_row &&
+        !read.has_same_leaves(later_view)) {
+      searches.push_back(&read);
+    }
+  }
+  std::ranges::stable_sort(
+      searches, {}, [](const KeyRead* read) { return std::tie(read->tree, read->range.begin); });
+  return searches;
+}
+
+// Sets has_missed_row. The claims of a worker scan almost the same range, so overlapping ranges are
+// compared in one pass.
+Result<void> record_missed_rows(RowTransaction& transaction, PageTransaction& target) {
+  const std::vector<KeyRead*> searches = list_searches_to_compare(transaction, target.get_view());
+  if (searches.empty()) return {};
+  ReadView& view = transaction.get_pages().get_view();
+  const TreeKeySet untracked_keys = list_untracked_keys(transaction.get_reads());
+  const auto get_range = [](const KeyRead* read) {
+    return read->kind == KeyRead::Kind::kRange
+               ? read->range
+               : KeyRange{read->range.begin, get_next_key(read->range.begin)};
+  };
+  for (auto next = searches.begin(); next != searches.end();) {
+    KeyRead merged{.tree = (*next)->tree, .kind = KeyRead::Kind::kRange, .range = get_range(*next)};
+    std::vector<std::pair<KeyRead*, KeyRange>> pending;
+    do {
+      const KeyRange& range = pending.emplace_back(*next, get_range(*next)).second;
+      if (get_end_key(range.end) > get_end_key(merged.range.end)) merged.range.end = range.end;
+      ++next;
+    } while (next != searches.end() && (*next)->tree == merged.tree &&
+             merged.range.contains((*next)->range.begin));
+    // Ends the comparison once each search has missed a row.
+    merged.filter =
+        std::make_shared<SearchFilter>([&](std::string_view key, std::string_view value) {
+          for (const auto& [read, range] : pending) {
+            read->has_missed_row =
+                range.contains(key) && (!read->filter || (*read->filter)(key, value));
+          }
+          std::erase_if(pending, [](const auto& entry) { return entry.first->has_missed_row; });
+          return pending.empty();
+        });
+    TRY(merged.find_missed_key(view, target.get_view(), target, untracked_keys));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::vector<ProtectedSearch>> list_protected_searches(TransactionServices& services,
@@ -218,17 +275,7 @@ Result<void> record_missed_changes(TransactionServices& services, RowTransaction
     if (claim.has_earlier_duplicate || writes.find_write(row.tree, row.key) == nullptr) continue;
     claim.has_earlier_duplicate = TRY(check.has_duplicate(row));
   }
-  ReadView& view = transaction.get_pages().get_view();
-  const TreeKeySet untracked_keys = list_untracked_keys(transaction.get_reads());
-  for (KeyRead& read : transaction.get_reads()) {
-    if (read.statement_number == 0 || read.write_count == 0 || read.has_missed_row ||
-        read.has_same_leaves(target.get_view())) {
-      continue;
-    }
-    read.has_missed_row =
-        TRY(read.find_missed_key(view, target.get_view(), target, untracked_keys)).has_value();
-  }
-  return {};
+  return record_missed_rows(transaction, target);
 }
 
 }  // namespace quorate
