@@ -24,8 +24,7 @@ since, the transaction is executed again with a strong snapshot, which cannot mo
 One more round trip for such a rotation, and a re-execution on a busy table. Beside three inserting clients, 25 of 25
 rotations committed.
 
-From reading the code, the comparison is omitted if the session's previous transaction with that sequence was a block
-that failed on an outdated value.
+The first version omitted the comparison [after a failed block](new-one-shot-rotation-after-failed-block.md).
 
 ## Test
 

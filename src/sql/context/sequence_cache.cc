@@ -19,6 +19,8 @@ constexpr std::int64_t kMaxRangeSize = 8192;
 constexpr std::int64_t kMinSharedRangeCount = std::int64_t{1} << 23U;
 // A range that is used up within this time is followed by one of twice the size.
 constexpr Duration kRangeLifetime = std::chrono::seconds(5);
+// The transaction that has failed on an outdated value, and the next one, which may be its retry.
+constexpr int kUncachedTransactionCount = 2;
 
 // Each new range starts on the last leaf of an index on the values, which all connections share.
 // So a connection takes as many values as the others reserved since previous_value, its last one.
@@ -86,10 +88,11 @@ Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequenc
     if (--range.remaining_count > 0) range.next_value += range.parameters.increment;
   }
   // A one-shot snapshot can move past the inserts that follow a new value, except in a strong
-  // re-execution, which disable_cache_for_retry causes.
+  // re-execution, which disable_cache_for_retry causes. A lower count is from an earlier
+  // transaction.
   const bool may_precede_snapshot =
       state.range.is_taken_value_cached ||
-      (context_.is_one_shot() && state.uncached_transaction_count == 0);
+      (context_.is_one_shot() && state.uncached_transaction_count < kUncachedTransactionCount);
   if (may_precede_snapshot && (is_query_ || calls_setval_) && !parameters.cache_size &&
       !state.unconfirmed_counter && is_snapshot_counter(sequence, parameters)) {
     state.unconfirmed_counter = state.range.counter;
@@ -249,7 +252,7 @@ Result<void> SequenceCache::check_replaced_sequences(
 }
 
 void SequenceCache::disable_cache_for_retry(State& state) {
-  state.uncached_transaction_count = context_.is_one_shot() ? 1 : 2;
+  state.uncached_transaction_count = kUncachedTransactionCount;
   context_.transaction_state.execution.has_outdated_sequence = true;
 }
 
