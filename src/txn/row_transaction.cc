@@ -6,6 +6,7 @@
 #include "txn/conflict_error.h"
 #include "txn/internal_trees.h"
 #include "txn/key_markers.h"
+#include "txn/protected_searches.h"
 #include "txn/runner.h"
 
 namespace quorate {
@@ -18,6 +19,19 @@ constexpr std::size_t kBufferPartCount = 16;
 
 bool uses_key_checks(const TransactionOptions& options) {
   return options.requires_current_data || options.is_serializable;
+}
+
+// Without RowPlacer, the commit validates the searches only from the current snapshot on. If a move
+// has passed a missed row, it must also validate the markers that would protect that search.
+Result<void> check_missed_rows(TransactionServices& services, RowTransaction& transaction) {
+  if (std::ranges::none_of(transaction.get_reads(), &KeyRead::has_missed_row)) return {};
+  const std::vector<ProtectedSearch> searches = TRY(list_protected_searches(
+      services, transaction, transaction.get_pages(), ReadMode::kValidated));
+  for (const auto& [search, follows_contended_erase] : searches) {
+    if (follows_contended_erase && search->has_missed_row)
+      return make_conflict_error("a row that an earlier SKIP LOCKED search has missed");
+  }
+  return {};
 }
 
 }  // namespace
@@ -524,6 +538,7 @@ Result<void> RowTransaction::stop_buffering() {
 // Open cursors still refer to the buffered writes, so those are kept.
 Result<void> RowTransaction::move_to_pages() {
   PROBE("txn.stopped_buffering");
+  TRY(check_missed_rows(services_, *this));
   // Otherwise pages_ has made these reads itself.
   if (has_advanced_snapshot_) mark_validated_reads();
   for (const KeyRead& read : get_reads()) {
