@@ -47,6 +47,8 @@ related bug. The confirmed open bugs are the README's [known issues](../README.m
 | Speed | Contended one-shot transactions with a `CACHE 1` sequence make 380 commits/s, against 2,240 at `9e4685c`. Single TPC-C transactions took 2 to 7 s on a busy machine |
 | Speed | A large one-shot upsert took 26 s, and 70 s beside schema changes. Under faults, two other requests took 30 s |
 | Dumps | `pg_dump` of a cluster that was upgraded from 0.1.0 omits its `lc_ctype` of `C` |
+| Queries | `FROM s, u JOIN generate_series(1, id) ON true` reads `u.id` where PostgreSQL gives `42702`. A view's columns omit their collation in the catalog |
+| Speed | A writer that pauses for 1.5 s every 5.5 s, beside schema changes, stalled hot rows for 7 s |
 | Commands | An integer option with a leading zero is octal: `--writers 010` gives 8. A wiped node whose `zone` was edited keeps its old zone's replicas |
 | Locks | With 5 ms between zones and two replicas cut off, large `SERIALIZABLE` transactions lost 6 to 10 times |
 | TLS | `add-node` refuses the `ca.key` of the second certificate in a `ca.crt` |

@@ -15,7 +15,8 @@ versions between them. The check knew only the oldest one. A hung disk delayed a
 
 ## Fix
 
-The check also accepts the refusal of a snapshot that the requester has omitted from such a list.
+The check also accepts the refusal of a snapshot that the requester has omitted from a later list, if the page has changed before
+the next listed snapshot. A reviewer, report `commit-order-fixes`, showed that the first version lacked both conditions.
 
 ## Cost
 
@@ -23,4 +24,4 @@ None.
 
 ## Test
 
-That seed. A client's `72000` is checked separately.
+That seed.

@@ -33,26 +33,31 @@ void PageOracle::record_commit(Slot slot, const EntryHeader& header, const Recor
 
 void PageOracle::record_request(NodeId requester, const PageRequest& request) {
   requests_[{requester, request.nonce}] = request;
+  first_hold_indexes_.try_emplace({requester, request.nonce}, listing_holds_.size());
 }
 
 void PageOracle::record_hold(NodeId sender, const SnapshotHold& hold) {
   record_release(hold.snapshot);
-  if (hold.age_ticks == 0 && !hold.later_snapshots.empty()) listing_holds_.emplace(sender, hold);
+  if (hold.age_ticks == 0 && !hold.later_snapshots.empty())
+    listing_holds_.emplace_back(sender, hold);
 }
 
 void PageOracle::record_reply(NodeId replica, NodeId requester, const PageReply& reply) {
   const PageRequest& request = requests_.at({requester, reply.nonce});
   if (reply.status == PageReplyStatus::kSnapshotTooOld) {
     // A delayed request can be for a snapshot that its writer has since omitted from a hold.
-    const auto omits_snapshot = [&](const auto& entry) {
-      const auto& [sender, hold] = entry;
-      return sender == requester && hold.snapshot != request.snapshot &&
-             std::ranges::count(hold.later_snapshots, request.snapshot) == 0 &&
-             !request.snapshot.includes(hold.later_snapshots.back());
-    };
-    const bool is_omitted = std::ranges::any_of(listing_holds_, omits_snapshot);
+    Snapshot released = horizon_;
+    for (const auto& [sender, hold] :
+         std::span(listing_holds_).subspan(first_hold_indexes_.at({requester, reply.nonce}))) {
+      const auto next = std::ranges::find_if(hold.later_snapshots, [&](const Snapshot& listed) {
+        return listed.includes(request.snapshot);
+      });
+      if (sender == requester && hold.snapshot != request.snapshot &&
+          next != hold.later_snapshots.end())
+        released.unite(*next);
+    }
     const auto supersedes = [&](const auto& commit) {
-      return (is_omitted || horizon_.includes(commit.second.origin)) &&
+      return released.includes(commit.second.origin) &&
              !request.snapshot.includes(commit.second.origin);
     };
     CHECK(std::ranges::any_of(pages_[request.page].commits, supersedes),

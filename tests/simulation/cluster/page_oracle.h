@@ -51,8 +51,10 @@ class PageOracle {
   std::map<PageId, PageHistory> pages_;
   // No replica has been allowed to collect a version whose successor is outside this snapshot.
   Snapshot horizon_;
-  // The holds in which each node has listed later snapshots.
-  std::multimap<NodeId, SnapshotHold> listing_holds_;
+  // The holds that list later snapshots, with their senders, in the order of sending.
+  std::vector<std::pair<NodeId, SnapshotHold>> listing_holds_;
+  // The size of listing_holds_ when each request was first sent.
+  std::map<std::pair<NodeId, std::uint64_t>, std::size_t> first_hold_indexes_;
   std::map<std::pair<NodeId, Nonce>, PageRequest> requests_;
 };
 

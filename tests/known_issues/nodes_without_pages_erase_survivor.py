@@ -1,0 +1,71 @@
+"""Nodes that have a WAL but no pages make a replaced survivor erase the only pages.
+
+storage-1 dies and storage-7 replaces it. All other nodes later lose pages/, and every node starts,
+as in step 2 of a salvage. The salvage from storage-1 alone ("Survivors that had been replaced",
+step 3) must then return its rows. --control deletes the whole directories instead of pages/.
+
+Depends on timing.
+"""
+import argparse
+import contextlib
+import shutil
+import signal
+import subprocess
+import time
+
+import psycopg
+from harness import BugFound, Cluster, run_reproduction, start_cluster, wait_until
+
+ROW_COUNT = 20000
+OTHER_NODES = [f"storage-{number}" for number in range(2, 8)]
+
+
+def start_all_nodes(cluster: Cluster) -> None:
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        cluster.run_cli("cluster", "start", check=False, timeout=8)
+
+
+def get_row_count(cluster: Cluster) -> int | str:
+    try:
+        settings = "-c statement_timeout=3000"
+        with cluster.open_connection(connect_timeout=2, options=settings) as connection:
+            return connection.execute("SELECT count(*) FROM parcels").fetchone()[0]
+    except psycopg.Error as error:
+        return str(error).splitlines()[0]
+
+
+def reproduce_bug(options: argparse.Namespace) -> None:
+    arguments = ["--writers", 1, "--storage-nodes", 7, "--replace-after-s", 3]
+    with start_cluster(options, *arguments) as cluster:
+        cluster.run_cli("cluster", "drain", "storage-7")
+        connection = cluster.open_connection()
+        connection.execute(f"CREATE TABLE parcels AS SELECT generate_series(1, {ROW_COUNT}) AS id")
+        # The logs are truncated after a checkpoint.
+        time.sleep(12)
+        cluster.signal_nodes(signal.SIGKILL, "storage-1")
+        time.sleep(4)
+        cluster.run_cli("cluster", "drain", "storage-7", "--cancel")
+        if not wait_until(lambda: cluster.get_nodes()["storage-1"]["replicas"] == 0, 30):
+            raise RuntimeError("storage-1 is not replaced after 30 s")
+        time.sleep(8)
+        cluster.run_cli("cluster", "stop")
+        for name in OTHER_NODES:
+            shutil.rmtree(cluster.data_directory / name / ("" if options.control else "pages"))
+        start_all_nodes(cluster)
+        time.sleep(8)
+        if get_row_count(cluster) == ROW_COUNT:
+            return
+
+        cluster.run_cli("cluster", "stop")
+        for name in OTHER_NODES:
+            shutil.rmtree(cluster.data_directory / name)
+        start_all_nodes(cluster)
+        restart = cluster.run_cli("cluster", "force-restart", "--accept-data-loss", check=False)
+        if not wait_until(lambda: get_row_count(cluster) == ROW_COUNT, 10):
+            raise BugFound(
+                f"expected {ROW_COUNT} rows, actual {get_row_count(cluster)!r}; "
+                f"force-restart: {restart.stdout.splitlines()[-1]!r}"
+            )
+
+
+run_reproduction(reproduce_bug)
