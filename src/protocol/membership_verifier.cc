@@ -116,6 +116,26 @@ void MembershipVerifier::record_evidence(MembershipId id, const MembershipEviden
   }
 }
 
+void MembershipVerifier::record_peer_replicas(NodeId sender, const MembershipNotice& notice) {
+  PeerReplicas& peer = peer_replicas_[sender] = {.report_time = context_.get_time()};
+  if (std::ranges::count(notice.evidence.holders, sender) == 0) return;
+  for (std::size_t index = 0; index < notice.membership.groups.size(); ++index) {
+    for (const Assignment& replica : notice.membership.groups[index].replicas) {
+      if (replica.node == sender) peer.assignments.emplace(index, replica);
+    }
+  }
+}
+
+bool MembershipVerifier::is_reported_intact(std::size_t group_index,
+                                            const Assignment& replica) const {
+  const auto peer = peer_replicas_.find(replica.node);
+  if (peer == peer_replicas_.end()) return false;
+  const auto& [report_time, assignments] = peer->second;
+  const auto assignment = assignments.find(group_index);
+  return context_.get_time() < report_time + kHolderTimeout && assignment != assignments.end() &&
+         assignment->second == replica;
+}
+
 bool MembershipVerifier::has_enough_holders(const Membership& next,
                                             const Evidence& evidence) const {
   const NodeId self = context_.get_self();
@@ -124,15 +144,26 @@ bool MembershipVerifier::has_enough_holders(const Membership& next,
   const std::size_t min_holder_count = has_only_copied_data_ ? 1 : kMinIntactCount;
   const auto is_held = [&](const ReplicaGroup& group, const ReplicaGroup& next_group) {
     if (retains_replicas(group, next_group)) return true;
-    const std::size_t holder_count = std::ranges::count_if(
-        next_group.replicas, [&](NodeId node) { return evidence.holders.contains(node); },
-        &Assignment::node);
+    const auto has_adopted = [&](const Assignment& replica) {
+      return evidence.holders.contains(replica.node);
+    };
+    std::size_t holder_count = std::ranges::count_if(next_group.replicas, has_adopted);
     const auto* const own = std::ranges::find(group.replicas, self, &Assignment::node);
     const bool loses_replica = own != group.replicas.end() && !retains_replica(next_group, *own);
     // No node is promoted before it has been the learner, so this disk is not one of the intact
     // ones. It would count as a holder without having the data.
     const bool gains_replica = !group.has_node(self) &&
                                std::ranges::count(next_group.replicas, self, &Assignment::node) > 0;
+    // A peer that keeps its replica of this group may be waiting for this node in another group.
+    // Only one counts, because a group replaces this node only with four of the other five (M7).
+    const std::size_t group_index = &next_group - next.groups.data();
+    const auto is_intact_stale_peer = [&](const Assignment& replica) {
+      return !has_adopted(replica) && is_reported_intact(group_index, replica);
+    };
+    if (loses_replica && holder_count > 0 &&
+        std::ranges::any_of(next_group.replicas, is_intact_stale_peer)) {
+      ++holder_count;
+    }
     return holder_count >= (loses_replica || gains_replica ? min_holder_count : 1);
   };
   return std::ranges::equal(context_.get_placement().get_membership().groups, next.groups, is_held);

@@ -25,6 +25,9 @@ class MembershipVerifier {
   // id is that of the membership of the node that has created evidence.
   void record_evidence(MembershipId id, const MembershipEvidence& evidence);
 
+  // Records the replicas that sender has on an intact disk, at any version of the membership.
+  void record_peer_replicas(NodeId sender, const MembershipNotice& notice);
+
   // Returns whether the recorded evidence suffices for notice, whose membership has id.
   [[nodiscard]] bool is_confirmed(MembershipId id, const MembershipNotice& notice) const;
 
@@ -35,7 +38,15 @@ class MembershipVerifier {
     std::map<NodeId, MonotonicTime> holders;
   };
 
+  struct PeerReplicas {
+    MonotonicTime report_time;
+    // By the index of the group.
+    std::map<std::size_t, Assignment> assignments;
+  };
+
   [[nodiscard]] const Evidence& get_evidence(MembershipId id) const;
+  // Returns whether the node of replica has recently reported that assignment itself.
+  [[nodiscard]] bool is_reported_intact(std::size_t group_index, const Assignment& replica) const;
   // Returns whether this node is a storage node with a non-empty and intact disk.
   [[nodiscard]] bool is_holder() const;
   [[nodiscard]] bool has_enough_holders(const Membership& next, const Evidence& evidence) const;
@@ -45,6 +56,7 @@ class MembershipVerifier {
 
   const NodeContext& context_;
   std::map<MembershipId, Evidence> evidence_;
+  std::map<NodeId, PeerReplicas> peer_replicas_;
   // The disk was empty when this process started, and the node has not become a holder since.
   bool has_only_copied_data_ = false;
 };

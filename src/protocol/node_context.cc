@@ -210,16 +210,25 @@ std::optional<Message> NodeContext::decode_packet(NodeId sender, std::string_vie
 }
 
 void NodeContext::handle_notice(NodeId sender, MembershipId membership, MembershipNotice notice) {
+  verifier_.record_peer_replicas(sender, notice);
   const bool is_later = notice.membership.version > placement_.get_version();
   if (!is_later && membership != placement_.get_id()) return;
   verifier_.record_evidence(membership, notice.evidence);
   if (is_later && !verifier_.is_confirmed(membership, notice)) {
     PROBE("membership.deferred_adoption");
     handle_other_membership(sender, membership);
+    query_peer_replicas();
     return;
   }
   history_guard_.record_membership_source(sender, notice);
   adopt_membership(std::move(notice.membership));
+}
+
+// Peers that also lack the later membership send their notices only on request (E6).
+void NodeContext::query_peer_replicas() {
+  if (self_.slot || tick_count_ < next_peer_query_tick_) return;
+  next_peer_query_tick_ = tick_count_ + kLinkReportIntervalTicks;
+  send(placement_.get_storage_nodes(), MembershipRequest{});
 }
 
 void NodeContext::handle_request(NodeId sender, MembershipId membership,

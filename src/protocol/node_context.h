@@ -88,6 +88,7 @@ class NodeContext {
       std::span<const LogEpoch> queried_epochs) const;
   void send_membership(NodeId destination);
   void handle_notice(NodeId sender, MembershipId membership, MembershipNotice notice);
+  void query_peer_replicas();
   void handle_request(NodeId sender, MembershipId membership, const MembershipRequest& request);
   void handle_other_membership(NodeId sender, MembershipId membership);
 
@@ -99,6 +100,7 @@ class NodeContext {
   std::array<std::uint64_t, kMaxNodeCount> next_notice_ticks_{};
   Router router_;
   std::uint64_t next_link_report_tick_ = 0;
+  std::uint64_t next_peer_query_tick_ = 0;
   ProcessId process_;
   EventLoop& loop_;
   PiggybackQueue output_;

@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "tests/simulation/scenarios/log_scenario.h"
+#include "tests/simulation/scenarios/membership_scenario.h"
 
 namespace quorate::simulation {
 namespace {
@@ -161,6 +162,58 @@ TEST_F(ReplacedSurvivorTest, EmptyNodesFollowTheLaterSurvivor) {
   for (const NodeId node : empty_nodes_) {
     EXPECT_EQ(get_placement(node).get_version(), get_placement(current_node_).get_version());
   }
+}
+
+// While nodes 0 and 3 are down, node 6 replaces each in a third of the groups. Three other disks
+// are then lost, so each has the third intact replica of the groups that the other has left.
+class StaleNodesTest : public MembershipScenario {
+ protected:
+  // If has_other_versions, node 3 stops one version later than node 0.
+  void expect_recovery(bool has_other_versions) {
+    const Nodes stale_nodes = select_storage({0, 3});
+    const Nodes lost_nodes = select_storage({1, 2, 4});
+    commit(kWriterA, plan_increment({kX, kY}));
+    run_for(1s);
+    crash({stale_nodes[0]});
+    if (has_other_versions) publish();
+    run_for(1s);
+    crash({stale_nodes[1]});
+    for (std::size_t group = 0; group < kSlotCount; ++group) {
+      if (group % 3 < 2) add_learner(stale_nodes[group % 3], kNewNode, group);
+    }
+    publish();
+    wait_until_complete(kNewNode);
+    for (std::size_t group = 0; group < kSlotCount; ++group) {
+      if (group % 3 < 2) promote(stale_nodes[group % 3], kNewNode, group);
+    }
+    publish();
+    commit(kWriterA, plan_increment({kX, kY}));
+    run_for(10s);
+    crash(lost_nodes);
+    run_for(2s);
+    wipe(lost_nodes);
+    restart(lost_nodes);
+    restart(stale_nodes);
+    run_for(5s);
+    for (const NodeId node : stale_nodes) {
+      ASSERT_EQ(get_version(node), get_version(kNewNode));
+    }
+    commit(kWriterA, plan_increment({kX, kY}));
+    EXPECT_EQ(read_number(kWriterA, kX), 3);
+  }
+
+ private:
+  MembershipVersion get_version(NodeId node) {
+    return get_cluster().find_storage(node)->storage_node.get_placement().get_version();
+  }
+};
+
+TEST_F(StaleNodesTest, NodesAtOneVersionCountEachOther) {
+  expect_recovery(/*has_other_versions=*/false);
+}
+
+TEST_F(StaleNodesTest, NodesAtDifferentVersionsCountEachOther) {
+  expect_recovery(/*has_other_versions=*/true);
 }
 
 // Of nine storage nodes, 6 to 8 hold no replica of the log of writer A.
