@@ -76,6 +76,7 @@ related bug. The confirmed open bugs are the README's [known issues](../README.m
 - `BulkPlacementTest.LoadersOnThreeWriters*` exceeds its counts of attempts with 6 of the seeds 0 to 59. Every batch commits,
   and its default seed passes. See [bulk loading](bulk-loading.md).
 - `--cache-lag-ms` delays reads by only about 5 ms, because a writer then follows the log replicas. Tests with it are weaker than they seem.
+- The page oracle unites the horizons of all writers, so under faults it can miss a needless `72000` of one of them.
 - The model lacks a repair beside a failed move. `restore --verify-only` does not read the catalog.
 - Cluster tests fail if every node stalls for seconds. Eight did in three runs, once with 20% of the CPU time stolen
   by the host. The cause of those stalls was not established; see [the test failures](tests-that-failed-under-asan.md).

@@ -28,7 +28,10 @@ Slot get_slot(const T& message) {
 void send_dependencies(NodeContext& context, const LogStore& logs) {
   Snapshot dependencies;
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
-    if (const CommitLog* const log = logs.find_entries(slot)) {
+    const CommitLog* const log = logs.find_entries(slot);
+    // A forced restart may have discarded the dependencies of an earlier entry.
+    if (log != nullptr &&
+        log->get_last_header().position.epoch >= context.get_history_guard().get_boundary_epoch()) {
       dependencies.unite(log->get_last_header().dependencies);
     }
   }

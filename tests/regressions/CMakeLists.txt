@@ -16,3 +16,6 @@ foreach(script IN LISTS scripts)
 endforeach()
 # It waits for a timeout of 2 minutes, so it starts first.
 set_tests_properties(regression.vanished_client_keeps_locks PROPERTIES PROCESSORS 1 COST 1000)
+# Its setup needs a kill within 50 ms of a commit, and reports a miss as undecided.
+set_tests_properties(regression.replaced_entry_reports_false_loss
+  PROPERTIES SKIP_REGULAR_EXPRESSION "(^|\n)UNDECIDED: ")
