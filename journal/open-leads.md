@@ -63,6 +63,8 @@ related bug. The confirmed open bugs are the README's [known issues](../README.m
   `UPDATE` that keeps its key, against `ON CONFLICT DO NOTHING`.
 - A restore repeats an incomplete index build only in its index stage, not for an `ADD CONSTRAINT` of unknown outcome among the tables.
 - A child insert inside an open `FOR UPDATE` of its parent may [pass it](new-shared-lock-passes-open-update.md) too. A rebased pipeline may keep an old `statement_timestamp()`.
+- Three storage nodes that stopped at different membership versions may [wait for each other](new-stale-nodes-wait-for-each-other.md).
+- Each snapshot move scans the disjoint ranges of all earlier `SKIP LOCKED` searches that follow an erase and have a changed leaf.
 - The first `FOR SHARE` of a table, in a migration, writes its marker to a page that row locks also write.
 - Thousands of waiters that each hold another lock read the whole lock table every `deadlock_timeout`.
 - A value that is taken from the old sequence during a migration, and inserted after it, can repeat.
