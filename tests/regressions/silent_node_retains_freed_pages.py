@@ -12,7 +12,7 @@ from harness import BugFound, Cluster, run_reproduction, start_cluster, wait_unt
 
 UPDATE_COUNT = 900
 WRITER_COUNT = 3
-MAX_PAGE_STORE_MIB = 25
+MAX_PAGE_STORE_MIB = 15
 
 
 def measure_largest_page_store(cluster: Cluster) -> int:
@@ -25,6 +25,8 @@ def reproduce_bug(options: argparse.Namespace) -> None:
     with start_cluster(options, *arguments) as cluster:
         connections = [cluster.open_connection(index) for index in range(WRITER_COUNT)]
         connections[0].execute("CREATE TABLE labels AS SELECT ''::bytea AS image")
+        # Until its first collection, a new process keeps every version for a silent node.
+        time.sleep(10)
         if not options.control:
             cluster.signal_nodes(signal.SIGKILL, "storage-7")
         for connection in connections:
