@@ -19,7 +19,7 @@ An entry from before the last forced restart gives no such evidence.
 
 ## Cost
 
-None.
+A valid dependency from before that restart is no evidence either.
 
 ## Test
 

@@ -34,4 +34,5 @@ version rises.
 
 The script for a silent node failed now and then, with 27 MiB against a limit of 25. It killed the node before the first
 collection of the others, until which they keep every version for it, so the result depended on the write rate. It now waits
-10 s before the kill. Six runs then ended at 1 MiB, and the limit is 15 MiB.
+10 s before the kill. Six runs then ended at 1 MiB, and the limit is 15 MiB. An independent model tester checked that
+change, report `last-review`.
