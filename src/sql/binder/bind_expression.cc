@@ -29,6 +29,20 @@ Result<Expression> bind_number(const std::string& text, const EvaluationContext&
   return make_constant(TRY(parse_text({type}, text, context)), type);
 }
 
+bool is_oid_vector_constructor(const ast::Expression& syntax) {
+  const auto* cast = std::get_if<ast::Cast>(&syntax.node);
+  return cast != nullptr && cast->type.name == "oidvector" &&
+         syntax.operands[0].is(ast::Construct::kArray);
+}
+
+Result<Value> convert_to_oid_vector(const Call& call) {
+  const Value& array = call.arguments.front();
+  if (array.get_array().empty() || std::ranges::any_of(array.get_array(), &Value::is_null)) {
+    return make_error(ErrorCode::kDatatypeMismatch, "array is not a valid oidvector");
+  }
+  return array;
+}
+
 // Binds each kind of syntax node.
 class ExpressionBinder {
  public:
@@ -79,6 +93,12 @@ class ExpressionBinder {
   Result<Expression> operator()(const ast::OperatorCall& call) const {
     if (operands_.size() == 2 && operands_[0].is(ast::Construct::kRow)) {
       return bind_row_comparison(clause_, call.name, operands_[0], operands_[1]);
+    }
+    if (operands_.size() == 2 && call.name == "=" &&
+        std::ranges::any_of(operands_, is_oid_vector_constructor)) {
+      Expression left = TRY(bind_compared_oid_vector(operands_[0]));
+      Expression right = TRY(bind_compared_oid_vector(operands_[1]));
+      return make_operator(state_, call.name, std::move(left), std::move(right));
     }
     return make_operator(state_, call.name, TRY(bind_expressions(clause_, operands_)));
   }
@@ -271,6 +291,21 @@ class ExpressionBinder {
     }
     const Type common_type = TRY(coerce_to_common_type(state_, elements, "ARRAY"));
     return make_array(common_type, std::move(elements));
+  }
+
+  // In PostgreSQL, ARRAY[...]::oidvector starts at index 1, which an oidvector cannot represent
+  // here. So it is accepted only in an equality of two oidvectors, which ignores the lower bound.
+  [[nodiscard]] Result<Expression> bind_compared_oid_vector(const ast::Expression& syntax) const {
+    const Type type{TypeId::kOidVector};
+    if (!is_oid_vector_constructor(syntax) ||
+        TRY(resolve_type_name(state_.context, std::get<ast::Cast>(syntax.node).type)) != type) {
+      return coerce_expression(state_, TRY(bind_expression(clause_, syntax)), type);
+    }
+    std::vector<Expression> arguments;
+    arguments.push_back(TRY(bind_array(syntax.operands[0].operands, TypeId::kOid)));
+    Function conversion{{.argument_types = {arguments[0].type.id}, .result_type = type},
+                        convert_to_oid_vector};
+    return make_call(state_, "oidvector", std::move(conversion), std::move(arguments));
   }
 
   [[nodiscard]] Result<Expression> bind_subscript(const char* function_name) const {

@@ -166,6 +166,72 @@ void add_pg_collation(SystemObjects& objects) {
                                   {"collencoding", kInt4, -1}});
 }
 
+// A built-in function of one argument that returns text.
+struct TextFunctionEntry {
+  ObjectId id;
+  std::string_view name;
+  TypeId argument_type;
+  std::string_view symbol_name;
+};
+
+// ActiveRecord ignores case only if pg_proc and pg_cast show that a column's type has a cast to the
+// argument of lower. They list only that function, those casts and the functions of the casts.
+std::vector<TextFunctionEntry> list_text_functions(const StatementContext& /*context*/) {
+  return {{401, "text", kBpchar, "rtrim1"},
+          {406, "text", kName, "name_text"},
+          {870, "lower", kText, "lower"},
+          {946, "text", kChar, "char_text"},
+          {2971, "text", kBool, "booltext"}};
+}
+
+void add_pg_proc(SystemObjects& objects) {
+  using Item = TextFunctionEntry;
+  constexpr ObjectId kInternalLanguageId = 12;
+  add_virtual_table<Item>(
+      objects, {1255, "pg_proc"}, list_text_functions,
+      {{"oid", kOid, &Item::id},
+       {"proname", kName, &Item::name},
+       {"pronamespace", kOid, kSystemNamespaceId},
+       {"proowner", kOid, kSuperuserId},
+       {"prolang", kOid, kInternalLanguageId},
+       {"prokind", kChar, 'f'},
+       {"pronargs", kInt2, 1},
+       {"prorettype", kOid, get_oid(kText)},
+       {"proargtypes", kOidVector,
+        [](const Item& item) { return std::vector{get_oid(item.argument_type)}; }},
+       {"prosrc", kText, &Item::symbol_name},
+       {"proacl", kTextArray, kNull}});
+}
+
+// A built-in cast to text.
+struct TextCastEntry {
+  ObjectId id;
+  TypeId source_type;
+  // Zero if the value is unchanged.
+  ObjectId function_id;
+  char context_code;
+};
+
+std::vector<TextCastEntry> list_text_casts(const StatementContext& /*context*/) {
+  return {{10127, kBpchar, 401, 'i'},
+          {10129, kVarchar, 0, 'i'},
+          {10131, kChar, 946, 'i'},
+          {10134, kName, 406, 'i'},
+          {10191, kBool, 2971, 'a'}};
+}
+
+void add_pg_cast(SystemObjects& objects) {
+  using Item = TextCastEntry;
+  add_virtual_table<Item>(
+      objects, {2605, "pg_cast"}, list_text_casts,
+      {{"oid", kOid, &Item::id},
+       {"castsource", kOid, [](const Item& item) { return get_oid(item.source_type); }},
+       {"casttarget", kOid, get_oid(kText)},
+       {"castfunc", kOid, &Item::function_id},
+       {"castcontext", kChar, &Item::context_code},
+       {"castmethod", kChar, [](const Item& item) { return item.function_id == 0 ? 'b' : 'f'; }}});
+}
+
 // Returns nullopt if owner has no settings.
 std::optional<std::vector<std::string>> format_settings(OptionOwner owner,
                                                         const StatementContext& context) {
@@ -237,6 +303,8 @@ void add_database_tables(SystemObjects& objects) {
   add_pg_database(objects);
   add_pg_am(objects);
   add_pg_collation(objects);
+  add_pg_proc(objects);
+  add_pg_cast(objects);
   add_pg_roles(objects);
   add_pg_db_role_setting(objects);
   add_pg_get_keywords(objects);

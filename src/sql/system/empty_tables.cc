@@ -18,13 +18,12 @@ struct EmptyTable {
   const char* columns;
 };
 
-// Built-in functions, operators and casts are not listed. There is no cast between oid and regproc,
-// so a column that names a function has the one of these types to which pg_dump casts it.
+// Built-in operators are not listed. There is no cast between oid and regproc, so a column that
+// names a function has the one of these types to which pg_dump casts it.
 constexpr auto kEmptyTables = std::to_array<EmptyTable>({
     {2602, "pg_amop", "oid amopfamily"},
     {2603, "pg_amproc", "oid amprocfamily"},
     {1261, "pg_auth_members", "roleid member grantor admin_option:bool"},
-    {2605, "pg_cast", "oid castsource casttarget castfunc castcontext:char castmethod:char"},
     {2607, "pg_conversion", "oid conname:name connamespace conowner"},
     {826, "pg_default_acl", "oid defaclrole defaclnamespace defaclobjtype:char defaclacl:text[]"},
     {3466, "pg_event_trigger",
@@ -54,9 +53,6 @@ constexpr auto kEmptyTables = std::to_array<EmptyTable>({
     {3256, "pg_policy",
      "oid polname:name polrelid polcmd:char polpermissive:bool polroles:oid[] polqual:text "
      "polwithcheck:text"},
-    {1255, "pg_proc",
-     "oid proname:name pronamespace proowner prolang prokind:char pronargs:int2 prorettype "
-     "proargtypes:oidvector prosrc:text proacl:text[]"},
     {6104, "pg_publication",
      "oid pubname:name pubowner puballtables:bool pubinsert:bool pubupdate:bool pubdelete:bool "
      "pubtruncate:bool pubviaroot:bool"},
