@@ -1,4 +1,4 @@
-# Nodes without pages make a replaced survivor erase the only ones (open)
+# Nodes without pages made a replaced survivor erase the only ones
 
 ## Found by
 
@@ -11,17 +11,35 @@ no salvage from it was possible. This is beyond the fault limit.
 
 ## Cause
 
-A holder under rule E6 is judged by its logs alone.
+A holder under rule E6 was judged by its logs alone.
 
 ## Fix
 
-None was attempted. The last narrowing of the holders had stopped a cluster within the fault limit, and another one could not be
-tested in time. Step 1 of a salvage, copying the survivors, avoids the loss.
+The evidence of E6 also lists the segments whose pages a replica or retired node has. A node that has the pages of a segment
+releases its replica only if another node has reported them within 1 s. A page store lacks a segment if its checkpoint does not
+list it, or holds nothing of a log that is truncated.
+
+The holders are counted as before. The new condition is per segment and needs one node, which may be
+[at another version](new-stale-nodes-wait-for-each-other.md), so a node waits only while no reachable replica can serve that segment.
+
+Delaying only the erasure would not have helped. The adoption also drops the node's logs and its assignment, and a salvage needs both.
 
 ## Cost
 
-None.
+- A membership notice has two more lists of segments. No stored format changes.
+- If three replicas of a segment have lost their pages and the other three are down, a node that has missed a whole move of that
+  segment waits for one of those. From reading the code, it also waits if each of the three has a gap from the start of some log,
+  until one has copied the pages. Emptying the node ends the wait.
+
+## Still open
+
+From reading the code, not reproduced, and all beyond the fault limit:
+
+- An old copy of `pages/`, or one with damaged pages, counts as having the segment.
+- So does an emptied page store that checkpoints before it has learned that any log is truncated.
+- A node that stopped while it was retired (M8) is released without evidence.
 
 ## Test
 
-`tests/known_issues/nodes_without_pages_erase_survivor.py` is expected to fail.
+`tests/regressions/nodes_without_pages_erase_survivor.py`, `LostPagesTest`, and
+`StaleNodesTest.NodesRecoverBesideThreeLostPageStores` for availability within the fault limit.

@@ -50,6 +50,9 @@ class HistoryGuard {
     // Returns whether a log replica was found empty or damaged, and has not recovered since (R4).
     // The successor of a retired node does not count.
     [[nodiscard]] virtual bool has_lost_log() const = 0;
+    // Returns whether the checkpoint lists segment, and holds the start of each log that the node
+    // knows to be truncated. A page store that was lost does not, until it has copied the segment.
+    [[nodiscard]] virtual bool has_segment_pages(SegmentId segment) const = 0;
     // Returns nullptr if the node does not hold the log.
     [[nodiscard]] virtual const LogHistory* find_log_history(Slot slot) const = 0;
     // Returns whether one of histories conflicts with the node's log.

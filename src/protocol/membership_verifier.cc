@@ -42,6 +42,10 @@ bool is_direct_promotion(const Membership& current, const Membership& next) {
          });
 }
 
+bool has_segment_pages(const HistoryGuard& guard, SegmentId segment) {
+  return guard.find_storage() != nullptr && guard.find_storage()->has_segment_pages(segment);
+}
+
 }  // namespace
 
 std::vector<LogEpoch> MembershipVerifier::get_last_epochs() const {
@@ -69,6 +73,10 @@ const MembershipVerifier::Evidence& MembershipVerifier::get_evidence(MembershipI
   return entry == evidence_.end() ? kNoEvidence : entry->second;
 }
 
+bool MembershipVerifier::is_recent(MonotonicTime report_time) const {
+  return context_.get_time() < report_time + kHolderTimeout;
+}
+
 // Entries that an empty node has fetched from a survivor do not show that a group has its data.
 bool MembershipVerifier::is_holder() const {
   const HistoryGuard& guard = context_.get_history_guard();
@@ -90,10 +98,19 @@ MembershipEvidence MembershipVerifier::create_evidence(
   }
   for (const NodeId node : context_.get_placement().get_storage_nodes()) {
     const auto report = recorded.holders.find(node);
-    const bool is_recently_reported =
-        report != recorded.holders.end() && context_.get_time() < report->second + kHolderTimeout;
+    const bool is_recently_reported = report != recorded.holders.end() && is_recent(report->second);
     if (node == context_.get_self() ? is_holder() : is_recently_reported) {
       evidence.holders.push_back(node);
+    }
+  }
+  for (const auto& [segment, report_time] : recorded.segments) {
+    if (is_recent(report_time)) evidence.reported_segments.push_back(segment);
+  }
+  const Placement& placement = context_.get_placement();
+  for (const SegmentId segment : placement.get_stored_segments(context_.get_self())) {
+    if (std::ranges::count(placement.get_segment_sources(segment), context_.get_self()) > 0 &&
+        has_segment_pages(guard, segment)) {
+      evidence.own_segments.push_back(segment);
     }
   }
   return evidence;
@@ -114,10 +131,16 @@ void MembershipVerifier::record_evidence(MembershipId id, const MembershipEviden
   for (const NodeId node : evidence.holders) {
     if (get_node_index(node) < kMaxNodeCount) recorded.holders[node] = context_.get_time();
   }
+  for (const auto* const segments : {&evidence.own_segments, &evidence.reported_segments}) {
+    for (const SegmentId segment : *segments) {
+      recorded.segments[segment] = context_.get_time();
+    }
+  }
 }
 
 void MembershipVerifier::record_peer_replicas(NodeId sender, const MembershipNotice& notice) {
-  PeerReplicas& peer = peer_replicas_[sender] = {.report_time = context_.get_time()};
+  PeerReplicas& peer = peer_replicas_[sender] = {.report_time = context_.get_time(),
+                                                 .segments = notice.evidence.own_segments};
   if (std::ranges::count(notice.evidence.holders, sender) == 0) return;
   for (std::size_t index = 0; index < notice.membership.groups.size(); ++index) {
     for (const Assignment& replica : notice.membership.groups[index].replicas) {
@@ -130,10 +153,9 @@ bool MembershipVerifier::is_reported_intact(std::size_t group_index,
                                             const Assignment& replica) const {
   const auto peer = peer_replicas_.find(replica.node);
   if (peer == peer_replicas_.end()) return false;
-  const auto& [report_time, assignments] = peer->second;
+  const auto& [report_time, assignments, segments] = peer->second;
   const auto assignment = assignments.find(group_index);
-  return context_.get_time() < report_time + kHolderTimeout && assignment != assignments.end() &&
-         assignment->second == replica;
+  return is_recent(report_time) && assignment != assignments.end() && assignment->second == replica;
 }
 
 bool MembershipVerifier::has_enough_holders(const Membership& next,
@@ -169,6 +191,28 @@ bool MembershipVerifier::has_enough_holders(const Membership& next,
   return std::ranges::equal(context_.get_placement().get_membership().groups, next.groups, is_held);
 }
 
+bool MembershipVerifier::releases_last_pages(const Membership& next,
+                                             const Evidence& evidence) const {
+  const Placement& placement = context_.get_placement();
+  const NodeId self = context_.get_self();
+  return std::ranges::any_of(placement.get_stored_segments(self), [&](SegmentId segment) {
+    const auto& replicas = placement.get_group(segment).replicas;
+    const auto* const own = std::ranges::find(replicas, self, &Assignment::node);
+    const ReplicaGroup& next_group = next.groups.at(segment);
+    if (own == replicas.end() || retains_replica(next_group, *own) ||
+        !has_segment_pages(context_.get_history_guard(), segment)) {
+      return false;
+    }
+    const auto report = evidence.segments.find(segment);
+    if (report != evidence.segments.end() && is_recent(report->second)) return false;
+    // A replica at another version counts too, because it may be waiting for this node.
+    return std::ranges::none_of(next_group.replicas, [&](const Assignment& replica) {
+      return is_reported_intact(segment, replica) &&
+             std::ranges::count(peer_replicas_.at(replica.node).segments, segment) > 0;
+    });
+  });
+}
+
 bool MembershipVerifier::is_source_ahead(const MembershipNotice& notice, Slot slot) const {
   const LogHistory* const log = context_.get_history_guard().find_log_history(slot);
   return log != nullptr && !log->epochs.empty() && slot < notice.received.size() &&
@@ -192,7 +236,8 @@ bool MembershipVerifier::is_confirmed(MembershipId id, const MembershipNotice& n
       !is_direct_promotion(current, notice.membership);
   // A storage node knows its applied entries only once its page store has started.
   const LogHistories applied = context_.get_history_guard().get_received_histories();
-  if (releases_replicas && (applied.empty() || !has_enough_holders(notice.membership, evidence))) {
+  if (releases_replicas && (applied.empty() || !has_enough_holders(notice.membership, evidence) ||
+                            releases_last_pages(notice.membership, evidence))) {
     return false;
   }
   // An epoch can be chosen after the commit of the next version, by replicas that do not know of

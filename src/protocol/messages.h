@@ -423,6 +423,10 @@ struct MembershipEvidence {
   std::vector<LogEpoch> epochs;
   // Those that are storage nodes with a non-empty and intact disk.
   std::vector<NodeId> holders;
+  // The segments whose pages the sender has, as a replica or a retired node.
+  std::vector<SegmentId> own_segments;
+  // The segments whose pages one of them has recently reported.
+  std::vector<SegmentId> reported_segments;
 };
 
 // M1, E6. Asks for a MembershipNotice whose evidence covers epochs.

@@ -127,6 +127,18 @@ LogHistories StorageNode::get_checkpointed_histories() const {
   return histories;
 }
 
+bool StorageNode::has_segment_pages(SegmentId segment) const {
+  const Checkpoint& checkpoint = database_.get_checkpoint();
+  const Snapshot held = checkpoint.get_held(segment);
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    const CommitLog* const log = logs_.find_entries(slot);
+    const bool is_truncated = log != nullptr && log->get_base().position.index > 0;
+    const bool has_gap = held[slot] < checkpoint.logs.at(slot).position.index;
+    if (held[slot] == 0 && (is_truncated || has_gap)) return false;
+  }
+  return checkpoint.lists_segment(segment);
+}
+
 void StorageNode::tick() {
   if (!logs_.is_active()) send_dependencies(context_, logs_);
   logs_.tick(database_.get_checkpoint());

@@ -101,6 +101,7 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
   [[nodiscard]] LogHistories get_log_histories(std::size_t chosen_epoch_count) const override;
   [[nodiscard]] LogHistories get_checkpointed_histories() const override;
   [[nodiscard]] bool has_lost_log() const override { return logs_.has_lost_log(); }
+  [[nodiscard]] bool has_segment_pages(SegmentId segment) const override;
   [[nodiscard]] const LogHistory* find_log_history(Slot slot) const override {
     const CommitLog* const log = logs_.find_entries(slot);
     return log == nullptr ? nullptr : &log->get_history();

@@ -164,12 +164,53 @@ TEST_F(ReplacedSurvivorTest, EmptyNodesFollowTheLaterSurvivor) {
   }
 }
 
+// Node 0 has missed the moves, and the logs no longer have the commits.
+class LostPagesTest : public MovedReplicasTest {
+ protected:
+  // Restarts every other storage node, of which lost_nodes have only their WALs.
+  void restart_without_pages(const Nodes& lost_nodes) {
+    run_for(10s);
+    const DeviceImages image = save_images({survivor_});
+    add_nodes();
+    drain_old_nodes();
+    run_for(20s);
+    crash(get_cluster().get_all_nodes());
+    run_for(100ms);
+    restore_images(image);
+    for (const NodeId node : lost_nodes) {
+      get_cluster().get_device(node).image.store_entries.clear();
+    }
+    restart(added_nodes_);
+    restart(select_storage({1, 2, 3, 4, 5}));
+  }
+
+  MembershipVersion get_version_after_restart() {
+    restart({survivor_});
+    run_for(20s);
+    return get_placement(survivor_).get_version();
+  }
+
+  const NodeId survivor_ = old_nodes_.front();
+};
+
+TEST_F(LostPagesTest, NodesWithoutPagesReleaseNoReplica) {
+  restart_without_pages(added_nodes_);
+  EXPECT_EQ(get_version_after_restart(), kInitialMembershipVersion);
+}
+
+TEST_F(LostPagesTest, OneReplicaWithPagesReleasesTheReplica) {
+  restart_without_pages(select_storage({6, 7, 8}));
+  crash(select_storage({9, 10}));
+  EXPECT_GT(get_version_after_restart(), kInitialMembershipVersion);
+}
+
 // While nodes 0 and 3 are down, node 6 replaces each in a third of the groups. Three other disks
 // are then lost, so each has the third intact replica of the groups that the other has left.
 class StaleNodesTest : public MembershipScenario {
  protected:
-  // If has_other_versions, node 3 stops one version later than node 0.
-  void expect_recovery(bool has_other_versions) {
+  // If has_other_versions, node 3 stops one version later than node 0. If keeps_wals, the three
+  // nodes lose only their page stores.
+  void expect_recovery(bool has_other_versions, bool keeps_wals = false) {
     const Nodes stale_nodes = select_storage({0, 3});
     const Nodes lost_nodes = select_storage({1, 2, 4});
     commit(kWriterA, plan_increment({kX, kY}));
@@ -191,7 +232,10 @@ class StaleNodesTest : public MembershipScenario {
     run_for(10s);
     crash(lost_nodes);
     run_for(2s);
-    wipe(lost_nodes);
+    for (const NodeId node : lost_nodes) {
+      get_cluster().get_device(node).image.store_entries.clear();
+    }
+    if (!keeps_wals) wipe(lost_nodes);
     restart(lost_nodes);
     restart(stale_nodes);
     run_for(5s);
@@ -214,6 +258,10 @@ TEST_F(StaleNodesTest, NodesAtOneVersionCountEachOther) {
 
 TEST_F(StaleNodesTest, NodesAtDifferentVersionsCountEachOther) {
   expect_recovery(/*has_other_versions=*/true);
+}
+
+TEST_F(StaleNodesTest, NodesRecoverBesideThreeLostPageStores) {
+  expect_recovery(/*has_other_versions=*/true, /*keeps_wals=*/true);
 }
 
 // Of nine storage nodes, 6 to 8 hold no replica of the log of writer A.

@@ -3,8 +3,6 @@
 storage-1 dies and storage-7 replaces it. All other nodes later lose pages/, and every node starts,
 as in step 2 of a salvage. The salvage from storage-1 alone ("Survivors that had been replaced",
 step 3) must then return its rows. --control deletes the whole directories instead of pages/.
-
-Depends on timing.
 """
 import argparse
 import contextlib
