@@ -93,6 +93,11 @@ class ContentionScheduler {
 
   [[nodiscard]] bool has_ticket(Priority priority) const { return tickets_.contains(priority); }
 
+  // Returns a priority older than that of every ticket, or a new one if there is no ticket.
+  Priority make_oldest_priority() {
+    return tickets_.empty() ? make_priority() : tickets_.begin()->first - kSlotCount;
+  }
+
   // Requires that no other ticket has the same priority.
   std::unique_ptr<Ticket> enqueue(Request request);
 

@@ -212,8 +212,8 @@ Result<void> RowTransaction::set_key_conflict_markers() {
     const TreeKey marker = locate_key_conflict_marker(tree);
     if (TRY(find_position(pages_->get_view(), marker.tree, marker.key)).has_key(marker.key))
       continue;
-    TRY(Runner(services_).run_maintenance(
-        {}, [&](PageTransaction& transaction) { return transaction.record_key_conflict(tree); }));
+    TRY(Runner(services_).run_prerequisite(
+        [&](PageTransaction& transaction) { return transaction.record_key_conflict(tree); }));
   }
   return {};
 }

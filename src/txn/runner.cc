@@ -74,6 +74,13 @@ Result<void> Runner::confirm_reads(Transaction& transaction) {
   return pages->get_freshness().can_move_view() ? pages->confirm_leaves() : Result<void>();
 }
 
+Result<void> Runner::run_prerequisite(PageBody body) {
+  const MonitorScope lock = writer_.acquire_lock();
+  return run_without_spilling(
+      {}, {.priority = services_.scheduler.make_oldest_priority(), .kind = TurnKind::kExclusive},
+      body);
+}
+
 Result<void> Runner::run_with_precedence(TurnKind kind, PageBody body) {
   const MonitorScope lock = writer_.acquire_lock();
   RetryState retry_state = create_retry_state(kind);

@@ -48,6 +48,10 @@ class Runner final : public TransactionRunner {
     return run_without_spilling(options, create_retry_state(TurnKind::kExclusive), body);
   }
 
+  // Like run_maintenance, for work that a running transaction waits for. It goes ahead of the
+  // transactions that wait for that one's turn, which would otherwise be a deadlock.
+  Result<void> run_prerequisite(PageBody body);
+
   // Like run_one_shot, but never spills, and goes ahead of every waiting transaction. For short
   // work that removes the cause of their conflicts.
   Result<void> run_with_precedence(TurnKind kind, PageBody body);

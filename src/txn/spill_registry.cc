@@ -32,7 +32,7 @@ WriterEpoch SpillRegistry::get_writer_epoch() const {
 Result<void> SpillRegistry::register_pages(TreeId commit_marker, const std::vector<PageId>& pages,
                                            std::uint64_t recovery_count) {
   open_commit_markers_.insert(commit_marker);
-  return Runner(services_).run_maintenance({}, [&](PageTransaction& transaction) -> Result<void> {
+  return Runner(services_).run_prerequisite([&](PageTransaction& transaction) -> Result<void> {
     // F2: after a lost epoch, another process may have allocated the same ids for live pages.
     if (services_.writer.get_pipeline().get_recovery_count() != recovery_count) {
       return make_conflict_error("a recovery of this writer");

@@ -108,6 +108,37 @@ TEST_F(LargeTransactionTest, PagesOfACrashedTransactionAreNeitherVisibleNorReuse
   EXPECT_EQ(count_rows(kWriterB), kRowCount);
 }
 
+TEST_F(LargeTransactionTest, SpillOfARetryDoesNotWaitForAYoungerClaim) {
+  constexpr Duration kFirstExecutionDuration = 3s;
+  int execution_count = 0;
+  const auto load_slowly = [&](RecordingTransaction& recording) -> Result<void> {
+    TRY(recording.read_register(kZ));
+    sleep_fiber(++execution_count == 1 ? kFirstExecutionDuration : 100ms);
+    // Without an earlier spill, the root of kSpilledPageTree is its only leaf.
+    return (execution_count == 1 ? plan_increment({kZ}) : plan_bulk_load()).body(recording);
+  };
+  const TransactionRecord& load = start(kWriterA, {.body = load_slowly});
+  run_for(100ms);
+  commit(kWriterB, plan_increment({kZ}));
+  wait_until([&] { return execution_count == 2; });
+
+  // Writer B renews such a claim while its reclamation of spilled pages waits for the retry's turn.
+  const WallTime claim_time = get_cluster().find_process(kWriterB)->loop.get_wall_time();
+  const Priority priority = claim_time.time_since_epoch().count() * kSlotCount + 1;
+  const Message claim =
+      ClaimUpdate{.slot = 1, .claims = {{.page = kSpilledPageTree, .id = 1, .priority = priority}}};
+  const Time deadline = get_time() + kFirstExecutionDuration;
+  while (!load.has_ended() && get_time() < deadline) {
+    for (const NodeId node : get_other_storage({})) {
+      get_cluster().get_network().inject(
+          kWriterB, node, encode(Packet{get_cluster().get_placement().get_id(), claim}));
+    }
+    run_for(20ms);
+  }
+  EXPECT_TRUE(load.has_ended());
+  EXPECT_EQ(wait_for_outcome(load), Outcome::kCommitted);
+}
+
 // In the following tests, the final checks fail unless every unreachable page is freed.
 
 TEST_F(LargeTransactionTest, PagesOfAFailedTransactionAreFreed) {
