@@ -235,7 +235,8 @@ Result<Search> bind_search(StatementState& state, const Scope& outer, const Stat
                            Modify::Kind kind, QueryCommand command) {
   const TableSchema* table = TRY(resolve_target(state, statement.table.name, command));
   BoundFrom from = TRY(make_table_scan(state, *table, get_target_name(statement.table)));
-  const plan::TableScan& scan = *from.root.get_if<plan::TableScan>();
+  plan::TableScan& scan = *from.root.get_if<plan::TableScan>();
+  scan.is_target = true;
   Search search{.scope = {.parent = &outer},
                 .modify = {.kind = kind,
                            .table = table,

@@ -66,6 +66,8 @@ struct TableScan {
   // One for each readable index that has expressions.
   std::vector<BoundIndex> bound_indexes;
   bool skips_locked_rows = false;
+  // It reads the rows that an UPDATE or DELETE changes.
+  bool is_target = false;
 
   // Planned.
   const IndexSchema* index = nullptr;

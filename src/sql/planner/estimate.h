@@ -15,6 +15,7 @@ struct JoinInput {
   Node node;
   SlotSet written_slots;
   SlotSet outer_slots;
+  // A restart can return other rows.
   bool is_volatile;
 };
 

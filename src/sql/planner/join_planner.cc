@@ -1,5 +1,7 @@
 #include "sql/planner/join_planner.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <numeric>
 
@@ -84,6 +86,50 @@ bool is_plain_scan(const Node& root, std::span<const Expression> conjuncts,
                            : root.get_if<plan::TableScan>() != nullptr;
 }
 
+// Returns whether a restart of root can run a locking clause again.
+bool has_locking_clause(const Plan& plan, const Node& root) {
+  bool is_found = false;
+  absl::flat_hash_set<const plan::Query*> visited_queries;
+  std::vector<const plan::Query*> pending_queries;
+  const auto queue_query = [&](const plan::Query& query) {
+    if (visited_queries.insert(&query).second) pending_queries.push_back(&query);
+  };
+  const auto inspect_expression = [&](const Expression& expression) {
+    static_cast<void>(contains_expression(expression, [&](const Expression& part) {
+      const auto* subquery = part.get_if<plan::SubqueryReference>();
+      if (subquery != nullptr && !subquery->outer_slots.empty()) {
+        queue_query(plan.subqueries[subquery->index]);
+      }
+      return false;
+    }));
+  };
+  const auto inspect_node = [&](const Node& node) {
+    is_found |= node.get_if<plan::Lock>() != nullptr;
+    visit_expressions(node, inspect_expression);
+    if (const auto* with = node.get_if<plan::With>()) {
+      for (const std::uint32_t index : with->common_table_indexes) {
+        queue_query(plan.common_tables[index].query);
+      }
+    }
+  };
+  visit_nodes(root, inspect_node);
+  while (!pending_queries.empty() && !is_found) {
+    const plan::Query& query = *pending_queries.back();
+    pending_queries.pop_back();
+    std::ranges::for_each(query.outputs, inspect_expression);
+    visit_nodes(query.root, inspect_node);
+  }
+  return is_found;
+}
+
+// A locking clause skips the rows that its statement has changed, so under a LIMIT each restart
+// returns further rows.
+JoinInput make_join_input(const Plan& plan, Node root) {
+  JoinInput input(std::move(root));
+  input.is_volatile |= plan.is_modifying && has_locking_clause(plan, input.node);
+  return input;
+}
+
 // Joins a planned left input to right by any join but a full one.
 PlannedNode add_join(const Plan& plan, plan::Join join, PlannedNode left, const SlotSet& left_slots,
                      JoinInput right) {
@@ -138,6 +184,7 @@ class InnerJoinPlanner {
     for (const JoinInput& input : inputs_) {
       plan::add_slots(input.written_slots, all_slots_);
     }
+    move_target_after_volatile_laterals();
     for (const Expression& conjunct : conjuncts_) {
       conjunct_slots_.push_back(restrict_to_inputs(get_read_slots(conjunct)));
     }
@@ -159,7 +206,7 @@ class InnerJoinPlanner {
   void add_tree(Node node) {
     auto* join = node.get_if<plan::Join>();
     if (join == nullptr || join->kind != JoinKind::kInner || join->is_order_fixed) {
-      inputs_.emplace_back(std::move(node));
+      inputs_.push_back(make_join_input(plan_, std::move(node)));
       return;
     }
     for (Node& input : node.inputs) {
@@ -173,6 +220,34 @@ class InnerJoinPlanner {
     std::ranges::copy_if(slots, std::inserter(result, result.end()),
                          [&](Slot slot) { return all_slots_.contains(slot); });
     return result;
+  }
+
+  [[nodiscard]] bool is_volatile_lateral(const JoinInput& input) const {
+    return input.is_volatile && has_intersection(input.outer_slots, all_slots_);
+  }
+
+  // The target of an UPDATE or DELETE is joined to the result of its whole FROM clause.
+  void move_target_after_volatile_laterals() {
+    const auto target = std::ranges::find_if(inputs_, [](const JoinInput& input) {
+      const auto* scan = input.node.get_if<plan::TableScan>();
+      return scan != nullptr && scan->is_target;
+    });
+    if (std::any_of(target, inputs_.end(),
+                    [&](const JoinInput& input) { return is_volatile_lateral(input); })) {
+      std::rotate(target, target + 1, inputs_.end());
+    }
+  }
+
+  // Returns whether sequence lacks a volatile lateral input that is written before input_index.
+  [[nodiscard]] bool omits_volatile_lateral(const Sequence& sequence,
+                                            std::size_t input_index) const {
+    for (std::size_t index = 0; index < input_index; ++index) {
+      if (is_volatile_lateral(inputs_[index]) &&
+          std::ranges::count(sequence.input_indexes, index) == 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   // Returns the conjuncts that can first be evaluated when input is added to sequence.
@@ -192,7 +267,8 @@ class InnerJoinPlanner {
     return conjuncts;
   }
 
-  // Returns nullopt if the input is in sequence, or has a lateral reference to one that is not.
+  // Returns nullopt if the input is in sequence, has a lateral reference to one that is not, or
+  // could make a volatile lateral input run more than once for each row of those written before it.
   [[nodiscard]] std::optional<Sequence> extend_sequence(Sequence sequence,
                                                         std::size_t input_index) const {
     const JoinInput& input = inputs_[input_index];
@@ -201,6 +277,11 @@ class InnerJoinPlanner {
       return std::nullopt;
     }
     const ConjunctList conjuncts = find_new_conjuncts(sequence, input);
+    if (omits_volatile_lateral(sequence, input_index) &&
+        (input.node.get_if<plan::TableScan>() == nullptr ||
+         estimate_tree(input.node, conjuncts, {}).row_count != 1)) {
+      return std::nullopt;
+    }
     if (sequence.input_indexes.empty()) {
       const Estimate first =
           estimate_tree(input.node, conjuncts, restrict_order(order_, input.written_slots));
@@ -345,7 +426,7 @@ PlannedNode plan_join(const Plan& plan, Node node, std::vector<Expression> conju
                                    take_conjuncts_not_reading(right_slots, conjuncts),
                                    restrict_order(order, left_slots));
   return add_planned_filter(add_join(plan, std::move(join), std::move(left), left_slots,
-                                     JoinInput(std::move(node.inputs[1]))),
+                                     make_join_input(plan, std::move(node.inputs[1]))),
                             std::move(conjuncts));
 }
 

@@ -1,0 +1,25 @@
+# A claim with a `LIMIT` inside a joined subquery changed every row
+
+## Found by
+
+An independent model tester, report `driver-sessions`.
+
+## Symptom
+
+`UPDATE jobs ... WHERE id IN (SELECT ... JOIN (... LIMIT 3 FOR UPDATE) ...)` changed 2,000 rows instead of 3.
+
+## Cause
+
+The join became the inner input of a nested loop, and [each restart returned further rows](new-lateral-claim-exceeds-limit.md).
+
+## Fix
+
+In a modifying statement, an input with a locking clause counts as volatile, so it is read once and hashed.
+
+## Cost
+
+The outer rows cannot narrow such an input through an index.
+
+## Test
+
+`tests/regressions/joined_claim_exceeds_limit.py`
