@@ -50,10 +50,23 @@ bool matches_target(const plan::BoundIndex& index, const plan::BoundIndex& targe
          });
 }
 
-}  // namespace
+// Returns whether expression formats an interval, which depends on IntervalStyle, or a regtype,
+// which depends on search_path. CREATE INDEX rejects the other calls that depend on a setting.
+bool is_setting_dependent_call(const Expression& expression) {
+  return expression.get_if<plan::FunctionCall>() != nullptr &&
+         get_type_info(get_scalar_type(expression.type.id)).category == TypeCategory::kString &&
+         std::ranges::any_of(expression.operands, [](const Expression& operand) {
+           return operand.type.id == TypeId::kInterval ||
+                  get_scalar_type(operand.type.id) == TypeId::kRegtype;
+         });
+}
 
-Result<plan::BoundIndex> bind_index(StatementContext& context, const TableSchema& table,
-                                    const IndexSchema& index, Slot first_slot) {
+bool depends_on_settings(const Expression& expression) {
+  return contains_expression(expression, is_setting_dependent_call);
+}
+
+Result<plan::BoundIndex> bind_index_definition(StatementContext& context, const TableSchema& table,
+                                               const IndexSchema& index, Slot first_slot) {
   const auto bind_sql = [&](std::string_view sql, Type type) -> Result<Expression> {
     Expression expression = TRY(bind_stored_expression(sql, context, &table, type, "an index"));
     shift_slots(expression, first_slot);
@@ -75,6 +88,20 @@ Result<plan::BoundIndex> bind_index(StatementContext& context, const TableSchema
   return bound;
 }
 
+}  // namespace
+
+Result<plan::BoundIndex> bind_index(StatementContext& context, const TableSchema& table,
+                                    const IndexSchema& index, Slot first_slot) {
+  plan::BoundIndex bound = TRY(bind_index_definition(context, table, index, first_slot));
+  // This ignores the current settings, because they can change while a plan is cached or running.
+  if (std::ranges::any_of(bound.keys, depends_on_settings) ||
+      std::ranges::any_of(bound.predicate, depends_on_settings)) {
+    bound.predicate = {
+        plan::make_expression(plan::Constant{Value::from_bool(false)}, plan::kBooleanType)};
+  }
+  return bound;
+}
+
 Result<std::vector<const IndexSchema*>> find_arbiters(StatementContext& context,
                                                       const TableSchema& table,
                                                       const std::string& alias,
@@ -87,7 +114,8 @@ Result<std::vector<const IndexSchema*>> find_arbiters(StatementContext& context,
     const bool has_target = !name.empty() || !target.keys.empty();
     if (!index.is_unique() || !(has_target ? index.is_readable : index.is_maintained)) continue;
     if (!name.empty() && (!index.is_constraint() || index.name != name)) continue;
-    if (target.keys.empty() || matches_target(TRY(bind_index(context, table, index, 0)), target)) {
+    if (target.keys.empty() ||
+        matches_target(TRY(bind_index_definition(context, table, index, 0)), target)) {
       arbiters.push_back(&index);
     }
   }

@@ -7,7 +7,8 @@
 
 namespace quorate::binder {
 
-// Column i of table is slot first_slot + i.
+// Column i of table is slot first_slot + i. If a query can compute other values than index stores,
+// because of a session setting, the predicate of the result is false, so that no scan uses index.
 Result<plan::BoundIndex> bind_index(StatementContext& context, const TableSchema& table,
                                     const IndexSchema& index, Slot first_slot);
 
