@@ -1,0 +1,28 @@
+# A locking cursor returns a row that was updated to the same values
+
+## Found by
+
+An independent model tester, report `parcel-record`.
+
+## Symptom
+
+A `FOR UPDATE` cursor returns a row that its transaction has updated since `DECLARE`, if no value changed.
+PostgreSQL skips the row. The returned values are current.
+
+## Cause
+
+`RowStream::read_buffered_row` detects an update by comparing the stored bytes.
+
+## Fix
+
+Open. Using `WrittenRows` was examined and rejected without an implementation: it stores only hashes, so a
+collision would skip an unchanged row, and it stops recording after 65,536 writes. A fix needs an exact record of
+the updated keys for each open cursor, which `ROLLBACK TO` and the restart of a statement must undo.
+
+## Cost
+
+None.
+
+## Test
+
+`tests/known_issues/locking_cursor_returns_updated_row.py`, an expected failure.
