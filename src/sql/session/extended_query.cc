@@ -117,7 +117,7 @@ class ExtendedQuery final : public Batch {
       return StatementEffect::kInteractive;
     }
     portal_effects_.set_effect(request.portal_name, *effect);
-    if (!is_executed_next(request.portal_name)) expect_further_query();
+    if (find_next_execute(request.portal_name) == nullptr) expect_further_query();
     return StatementEffect::kNone;
   }
 
@@ -176,28 +176,40 @@ class ExtendedQuery final : public Batch {
     if (must_start_at_bind(*portal->statement, request.portal_name)) {
       TRY(locate_failure(start_at_bind(*portal, request.portal_name),
                          *portal->statement->get_parsed().get_source()));
-    } else if (follows_unnamed_parse_ && request.statement_name.empty() &&
-               request.portal_name.empty() && is_executed_next("")) {
-      TRY(locate_failure(plan_unprepared_query(*portal),
+    } else if (const ExecuteRequest* execute = find_next_execute(request.portal_name);
+               execute != nullptr && follows_unnamed_parse_ && request.statement_name.empty()) {
+      TRY(locate_failure(plan_unprepared_portal(*portal, *execute),
                          *portal->statement->get_parsed().get_source()));
     }
     sink_.add_acknowledgement(Acknowledgement::kBindComplete);
     return {};
   }
 
-  [[nodiscard]] bool is_executed_next(std::string_view portal_name) const {
+  Result<void> plan_unprepared_portal(Portal& portal, const ExecuteRequest& execute) {
+    if (!can_suspend_query(portal, execute)) return plan_unprepared_query(portal);
+    return session_.executor.try_defer_portal(portal, /*may_change_columns=*/true).map([](bool) {});
+  }
+
+  // Other statements can run while a named portal is suspended.
+  [[nodiscard]] bool can_suspend_query(const Portal& portal, const ExecuteRequest& execute) const {
+    return execute.row_limit > 0 && !execute.portal_name.empty() && !context_.is_one_shot() &&
+           is_unmodifying_query(*portal.statement);
+  }
+
+  // Returns nullptr unless the next request other than a Describe executes that portal.
+  [[nodiscard]] const ExecuteRequest* find_next_execute(std::string_view portal_name) const {
     const auto next = std::ranges::find_if_not(later_requests_, [](const Request& request) {
       return std::holds_alternative<DescribeRequest>(request);
     });
     const auto* execute =
         next == later_requests_.end() ? nullptr : std::get_if<ExecuteRequest>(&*next);
-    return execute != nullptr && execute->portal_name == portal_name;
+    return execute != nullptr && execute->portal_name == portal_name ? execute : nullptr;
   }
 
   // A query reads the state at its Bind, so it starts there unless its Execute follows directly.
   [[nodiscard]] bool must_start_at_bind(const PreparedStatement& statement,
                                         std::string_view portal_name) const {
-    return !is_executed_next(portal_name) && is_unmodifying_query(statement);
+    return find_next_execute(portal_name) == nullptr && is_unmodifying_query(statement);
   }
 
   Result<void> start_at_bind(Portal& portal, std::string_view portal_name) {
@@ -241,9 +253,7 @@ class ExtendedQuery final : public Batch {
       session_.activity.record_execution(*statement.get_source(), statement.get_source());
     }
     if (!portal->tag) {
-      // Other statements can run while a named portal is suspended.
-      if (request.row_limit > 0 && !request.portal_name.empty() && !portal->plan &&
-          !context_.is_one_shot() && is_unmodifying_query(*portal->statement)) {
+      if (!portal->plan && can_suspend_query(*portal, request)) {
         TRY(session_.executor.check_allowed(statement));
         TRY(locate_failure(session_.executor.try_defer_portal(*portal).map([](bool) {}),
                            *statement.get_source()));
