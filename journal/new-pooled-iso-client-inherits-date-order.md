@@ -1,4 +1,4 @@
-# Behind pgbouncer, JDBC inherits another client's date order
+# Behind pgbouncer, JDBC inherits another client's date order (open)
 
 ## Found by
 
@@ -10,27 +10,22 @@ An independent model tester, report `pooled-clients`.
 
 ## Cause
 
-JDBC starts with `DateStyle=ISO`, so pgbouncer sends `SET DateStyle='ISO';`, which keeps the order. The writer
-went on counting that order as a choice. PostgreSQL 15 behind pgbouncer 1.18 passes the order on in the same way.
+JDBC starts with `DateStyle=ISO`, so pgbouncer sends `SET DateStyle='ISO';`, which keeps the order, as in
+PostgreSQL.
 
 ## Fix
 
-That statement still keeps the order, but marks it as inherited unless the connection started with it. It does so
-only in a Query message of pgbouncer's format, as in [WRONG-30](wrong-30-pgbouncer-date-order.md). Under an inherited
-order, `COPY` refuses an ambiguous date, including `020103`, and `02-Jan-03` if the order is `YMD`.
+Tried, and undone. The attempt marked the order as inherited after exactly that text, reported it as `ISO`, and made `COPY`
+refuse the date. Report `catalog-spill-fixes` showed that a client that chose `DMY` and then sent the same text lost its order in
+pgbouncer, and stored wrong dates. That was worse, because PostgreSQL 15 inherits the order too, but keeps a client's own.
 
-The writer reports an inherited order as `ISO`. That differs from every chosen order and from the default, so
-pgbouncer restores those for their clients.
-
-A reset was rejected: a direct client can send the same bytes after choosing `DMY`, and its date literals would then
-silently be read month first. So literals and parameters are still read in the inherited order, as in PostgreSQL.
+Treating the text as a reset has the same defect: a writer cannot tell pgbouncer's bytes from a client's.
 
 ## Cost
 
-A direct client other than psql that chooses an order and then sends exactly `SET DateStyle='ISO';` outside a
-transaction block gets `22007` from `COPY` for an ambiguous date.
+None.
 
 ## Test
 
-`tests/regressions/pooled_iso_client_inherits_date_order.py` and
-`SettingsTest.PoolerIsoAssignmentKeepsTheDateOrderAndReportsNoChoice`
+`tests/known_issues/pooled_iso_client_inherits_date_order.py` is expected to fail.
+`tests/regressions/pooled_client_loses_own_date_order.py` fails with the attempt.

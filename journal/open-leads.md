@@ -53,6 +53,12 @@ related bug. The confirmed open bugs are the README's [known issues](../README.m
 | Locks | With 5 ms between zones and two replicas cut off, large `SERIALIZABLE` transactions lost 6 to 10 times |
 | TLS | `add-node` refuses the `ca.key` of the second certificate in a `ca.crt` |
 | Storage | A paused node logged `lack committed versions` without a disk fault |
+| Queries | `ARRAY['5']::interval minute[]` gives `00:00:00` instead of `00:05:00`. `COPY` text that ends in `\N\` stores `N` instead of NULL |
+| Portals | Executing a finished `INSERT ... RETURNING` portal repeats its row count. A buffered cursor evaluates `current_setting` before a later `SET` |
+| Schema | As in PostgreSQL, `ON UPDATE CASCADE` into a narrower column commits an orphan if rounding keeps the child's key |
+| Schema | Under overlapping faults and with 1 MiB caches, one schema change got no answer for 40 s |
+| Upgrades | One invalid view of 0.1.0 makes `pg_dump` fail. A `regnamespace` literal that names a dropped schema ends `verify --tables` |
+| Clients | psql's `\df`, `\da`, `\do`, `\dd`, `\dc`, `\dF` and `\sf`, JDBC's `getFunctions`, and `pg_dump -n '*'` fail with errors |
 | Upgrades | The package still has version 0.1.0 |
 
 ## From reading the code

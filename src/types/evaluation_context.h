@@ -58,11 +58,8 @@ struct EvaluationContext {
   TimeZone time_zone;
   DateOrder date_order = DateOrder::kDefault;
   IntervalStyle interval_style = IntervalStyle::kPostgres;
-  // If date_order is kDefault or inherited, makes it an error if another order reads a date
-  // differently.
+  // Under DateOrder::kDefault, makes it an error if another order reads a date differently.
   bool rejects_ambiguous_dates = false;
-  // Whether date_order may be the choice of another client of a connection pooler.
-  bool is_date_order_inherited = false;
   // Is false for a restore, because earlier releases stored json values of any depth.
   bool limits_json_depth = true;
   // Is true for a restore, because PostgreSQL and earlier releases round up to kEndTimestamp.

@@ -90,18 +90,10 @@ Result<ast::SettingAssignment> convert_assignment(const VariableSetStmt& stateme
 // pgbouncer sends exactly this to restore the reported default after another client's DateStyle.
 constexpr std::string_view kPoolerDateStyleReset = "SET DateStyle='ISO, MDY'";
 
-// Matches pgbouncer's statement for a client that started with DateStyle=ISO, in any letter case.
-bool is_pooler_iso_assignment(std::string_view text) {
-  constexpr std::string_view kPrefix = "SET DateStyle=";
-  return text.starts_with(kPrefix) &&
-         absl::AsciiStrToLower(std::string(text.substr(kPrefix.size()))) == "'iso'";
-}
-
 Result<ast::SetSettings> convert_set(const VariableSetStmt& statement, std::string_view text) {
   const bool is_reset = statement.kind == VAR_RESET || statement.kind == VAR_RESET_ALL;
   ast::SetSettings result{.is_local = statement.is_local,
                           .may_restore_date_style = text == kPoolerDateStyleReset,
-                          .may_inherit_date_order = is_pooler_iso_assignment(text),
                           .tag = is_reset ? "RESET" : "SET"};
   const std::string name = copy_string(statement.name);
   TRY(reject_unsupported({{statement.kind == VAR_SET_CURRENT, "SET FROM CURRENT"},

@@ -43,8 +43,6 @@ struct SetSettings {
   bool is_local = false;
   // See Settings::try_restore_date_style.
   bool may_restore_date_style = false;
-  // See Settings::mark_date_order_inherited.
-  bool may_inherit_date_order = false;
   std::string tag;
 };
 

@@ -82,9 +82,6 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::SetSettings& st
       TRY(context_.settings.try_restore_date_style(has_pooler_format))) {
     return CommandTag{statement.tag};
   }
-  if (statement.may_inherit_date_order) {
-    context_.settings.mark_date_order_inherited(has_pooler_format);
-  }
   for (const auto& [name, value] : statement.assignments) {
     if (name.empty()) {
       context_.settings.reset_all();

@@ -202,7 +202,6 @@ Result<std::string> store_date_style(std::string_view text, SettingValues& value
     if (previous_order && previous_order != order) return make_value_error("expected one order");
   }
   values.date_order = order.value_or(values.date_order);
-  if (order) values.is_date_order_inherited = false;
   if (values.date_order == DateOrder::kDayFirst) return "ISO, DMY";
   return values.date_order == DateOrder::kYearFirst ? "ISO, YMD" : "ISO, MDY";
 }

@@ -26,8 +26,6 @@ struct SettingValues {
   std::vector<std::string> search_path;
   TimeZone time_zone;
   DateOrder date_order = DateOrder::kDefault;
-  // See Settings::mark_date_order_inherited.
-  bool is_date_order_inherited = false;
   IntervalStyle interval_style = IntervalStyle::kPostgres;
   int extra_float_digits = 0;
   bool shows_notices = false;

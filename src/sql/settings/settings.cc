@@ -163,28 +163,12 @@ Result<void> Settings::set_value(std::string_view name, std::optional<std::strin
   return {};
 }
 
-// psql sends the same format. A pooler starts a connection without its client's application_name.
-bool Settings::may_be_pooler(bool has_pooler_format) const {
-  return has_pooler_format && initial_->texts.at("application_name") != "psql";
-}
-
-void Settings::mark_date_order_inherited(bool has_pooler_format) {
-  if (state_.current->date_order == initial_->date_order || !may_be_pooler(has_pooler_format)) {
-    return;
-  }
-  Snapshot snapshot = state_;
-  for (auto* values : {&snapshot.current, &snapshot.persistent}) {
-    auto copy = std::make_shared<SettingValues>(**values);
-    copy->is_date_order_inherited = copy->date_order != initial_->date_order;
-    *values = std::move(copy);
-  }
-  restore_snapshot(snapshot);
-}
-
 Result<bool> Settings::try_restore_date_style(bool has_pooler_format) {
   const DateOrder order = state_.current->date_order;
+  // psql sends the same format. A pooler starts a connection without its client's application_name.
+  const bool may_be_pooler = has_pooler_format && initial_->texts.at("application_name") != "psql";
   if (initial_->date_order != DateOrder::kDefault || order == DateOrder::kDefault ||
-      (order == DateOrder::kMonthFirst && !may_be_pooler(has_pooler_format))) {
+      (order == DateOrder::kMonthFirst && !may_be_pooler)) {
     return false;
   }
   TRY(set_value("DateStyle", std::nullopt, /*is_local=*/false, /*has_snapshot=*/false));
@@ -210,7 +194,6 @@ void Settings::restore_snapshot(const Snapshot& snapshot) {
   state_ = snapshot;
   evaluation_.time_zone = state_.current->time_zone;
   evaluation_.date_order = state_.current->date_order;
-  evaluation_.is_date_order_inherited = state_.current->is_date_order_inherited;
   evaluation_.interval_style = state_.current->interval_style;
   evaluation_.extra_float_digits = state_.current->extra_float_digits;
 }
@@ -260,10 +243,9 @@ void Settings::roll_back() {
 }
 
 // A pooler keeps a setting per client by its reported text, so a chosen MDY has to differ from the
-// unchosen order, and an inherited order from both. pgbouncer ignores case.
+// unchosen order. pgbouncer ignores case.
 std::string_view Settings::get_reported_text(const SettingValues& values,
                                              std::string_view name) const {
-  if (name == "DateStyle" && values.is_date_order_inherited) return "ISO";
   if (name == "DateStyle" && values.date_order == DateOrder::kMonthFirst &&
       initial_->date_order == DateOrder::kDefault) {
     return "ISO,MDY";

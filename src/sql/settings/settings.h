@@ -69,9 +69,6 @@ class Settings {
   // If only the initial order is unchosen, resets the current one and returns true. A client can
   // repeat its choice of MDY, so that is reset only if the whole message has a pooler's format.
   Result<bool> try_restore_date_style(bool has_pooler_format);
-  // A pooler restores DateStyle=ISO without an order, which keeps that of its previous client. If
-  // the message may be a pooler's, an order other than the initial one stops counting as a choice.
-  void mark_date_order_inherited(bool has_pooler_format);
   void set_superuser(bool is_superuser) { is_superuser_ = is_superuser; }
 
   [[nodiscard]] const Snapshot& get_snapshot() const { return state_; }
@@ -88,7 +85,6 @@ class Settings {
   std::vector<SettingValue> take_changes();
 
  private:
-  [[nodiscard]] bool may_be_pooler(bool has_pooler_format) const;
   [[nodiscard]] std::string_view get_reported_text(const SettingValues& values,
                                                    std::string_view name) const;
   void define_custom_name(std::string_view name);

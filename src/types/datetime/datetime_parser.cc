@@ -301,10 +301,10 @@ class DatetimeParser {
     if (month_) {
       const bool is_year_first =
           context_.date_order == DateOrder::kYearFirst && date_numbers_.back().size() <= 2;
-      if (!is_year_first) return build_ordered_date(DateOrder::kMonthFirst);
+      return build_ordered_date(is_year_first ? DateOrder::kYearFirst : DateOrder::kMonthFirst);
     }
     Result<std::int64_t> date = build_ordered_date(context_.date_order);
-    if (date && get_chosen_order() == DateOrder::kDefault && context_.rejects_ambiguous_dates &&
+    if (date && context_.date_order == DateOrder::kDefault && context_.rejects_ambiguous_dates &&
         has_other_reading(*date)) {
       date = make_ambiguity_error();
     }
@@ -318,17 +318,13 @@ class DatetimeParser {
   // As in PostgreSQL, six digits start with the year whatever the order of the session.
   [[nodiscard]] Result<std::int64_t> build_compact_date() const {
     const std::int64_t date = TRY(build_ordered_date(DateOrder::kYearFirst));
-    if (!context_.rejects_ambiguous_dates || get_chosen_order() == DateOrder::kYearFirst ||
+    if (!context_.rejects_ambiguous_dates || context_.date_order == DateOrder::kYearFirst ||
         !has_other_reading(date)) {
       return date;
     }
     Failure failure = make_ambiguity_error();
     failure.value()->hint = "For YYMMDD, run SET DateStyle = YMD. Other orders need separators.";
     return failure;
-  }
-
-  [[nodiscard]] DateOrder get_chosen_order() const {
-    return context_.is_date_order_inherited ? DateOrder::kDefault : context_.date_order;
   }
 
   [[nodiscard]] bool has_other_reading(std::int64_t date) const {

@@ -42,22 +42,6 @@ TEST_F(SettingsTest, ReportsAChoiceOfMonthFirstUntilAPoolerRestoresTheDefault) {
   EXPECT_THAT(take_changes(), has_responses("DateStyle=ISO, MDY"));
 }
 
-TEST_F(SettingsTest, PoolerIsoAssignmentKeepsTheDateOrderAndReportsNoChoice) {
-  session_.run_statements("SET DateStyle = DMY");
-  take_changes();
-  for (const char* sql : {"SET DateStyle='ISO'", "SET DateStyle = 'ISO';", "SET DATESTYLE TO 'ISO'",
-                          "BEGIN", "SET DateStyle='ISO';", "COMMIT"}) {
-    session_.run_statements(sql);
-    EXPECT_THAT(take_changes(), has_responses()) << sql;
-  }
-  session_.run_statements("SET DateStyle='ISO';SET TimeZone='UTC';");
-  EXPECT_THAT(take_changes(), has_responses("DateStyle=ISO"));
-  EXPECT_THAT(session_.select_rows("SHOW DateStyle"), has_responses("ISO, DMY"));
-  EXPECT_THAT(session_.select_rows("SELECT '02/01/2027'::date"), has_responses("2027-01-02"));
-  session_.run_statements("SET DateStyle='ISO, DMY';");
-  EXPECT_THAT(take_changes(), has_responses("DateStyle=ISO, DMY"));
-}
-
 TEST_F(SettingsTest, ResetRestoresStartupValues) {
   TestSession session(database_, {{"client_encoding", "'utf-8'"}, {"quorate.max_retries", "7"}});
   session.run_statements("SET quorate.max_retries = 0; RESET ALL");
