@@ -37,7 +37,6 @@ From reading the code, not reproduced, and all beyond the fault limit:
 
 - An old copy of `pages/`, or one with damaged pages, counts as having the segment.
 - So does an emptied page store that checkpoints before it has learned that any log is truncated.
-- A node that stopped while it was retired (M8) is released without evidence.
 
 ## Test
 

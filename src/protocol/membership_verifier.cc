@@ -23,6 +23,16 @@ bool retains_replicas(const ReplicaGroup& group, const ReplicaGroup& next) {
       group.replicas, [&](const Assignment& replica) { return retains_replica(next, replica); });
 }
 
+// Returns whether node is a replica or a retired node of group, and loses its data in next.
+bool releases_node(const ReplicaGroup& group, const ReplicaGroup& next, NodeId node) {
+  const auto* const replica = std::ranges::find(group.replicas, node, &Assignment::node);
+  if (replica != group.replicas.end()) return !retains_replica(next, *replica);
+  return !next.has_node(node) &&
+         std::ranges::any_of(group.get_retirements(), [&](const Retirement& retirement) {
+           return retirement.predecessor.node == node;
+         });
+}
+
 // E4 compares a notice only with the logs that the node holds.
 bool conflicts_with_applied(const MembershipNotice& notice, const LogHistories& applied,
                             Slot slot) {
@@ -103,7 +113,7 @@ MembershipEvidence MembershipVerifier::create_evidence(
       evidence.holders.push_back(node);
     }
   }
-  for (const auto& [segment, report_time] : recorded.segments) {
+  for (const auto& [segment, report_time] : recorded.directly_reported_segments) {
     if (is_recent(report_time)) evidence.reported_segments.push_back(segment);
   }
   const Placement& placement = context_.get_placement();
@@ -135,6 +145,9 @@ void MembershipVerifier::record_evidence(MembershipId id, const MembershipEviden
     for (const SegmentId segment : *segments) {
       recorded.segments[segment] = context_.get_time();
     }
+  }
+  for (const SegmentId segment : evidence.own_segments) {
+    recorded.directly_reported_segments[segment] = context_.get_time();
   }
 }
 
@@ -196,13 +209,11 @@ bool MembershipVerifier::releases_last_pages(const Membership& next,
   const Placement& placement = context_.get_placement();
   const NodeId self = context_.get_self();
   return std::ranges::any_of(placement.get_stored_segments(self), [&](SegmentId segment) {
-    const auto& replicas = placement.get_group(segment).replicas;
-    const auto* const own = std::ranges::find(replicas, self, &Assignment::node);
     const ReplicaGroup& next_group = next.groups.at(segment);
-    if (own == replicas.end() || retains_replica(next_group, *own) ||
-        !has_segment_pages(context_.get_history_guard(), segment)) {
-      return false;
-    }
+    if (!releases_node(placement.get_group(segment), next_group, self)) return false;
+    // A page store that is not open yet may have the pages.
+    const HistoryGuard& guard = context_.get_history_guard();
+    if (guard.get_held_positions() && !has_segment_pages(guard, segment)) return false;
     const auto report = evidence.segments.find(segment);
     if (report != evidence.segments.end() && is_recent(report->second)) return false;
     // A replica at another version counts too, because it may be waiting for this node.
@@ -236,8 +247,11 @@ bool MembershipVerifier::is_confirmed(MembershipId id, const MembershipNotice& n
       !is_direct_promotion(current, notice.membership);
   // A storage node knows its applied entries only once its page store has started.
   const LogHistories applied = context_.get_history_guard().get_received_histories();
-  if (releases_replicas && (applied.empty() || !has_enough_holders(notice.membership, evidence) ||
-                            releases_last_pages(notice.membership, evidence))) {
+  if (releases_replicas && (applied.empty() || !has_enough_holders(notice.membership, evidence))) {
+    return false;
+  }
+  if (!is_direct_promotion(current, notice.membership) &&
+      releases_last_pages(notice.membership, evidence)) {
     return false;
   }
   // An epoch can be chosen after the commit of the next version, by replicas that do not know of

@@ -37,6 +37,9 @@ class MembershipVerifier {
     // When each was last reported.
     std::map<NodeId, MonotonicTime> holders;
     std::map<SegmentId, MonotonicTime> segments;
+    // Reports by the node that has the pages. Only these are passed on, because two nodes would
+    // otherwise renew each other's report indefinitely.
+    std::map<SegmentId, MonotonicTime> directly_reported_segments;
   };
 
   struct PeerReplicas {
@@ -53,8 +56,8 @@ class MembershipVerifier {
   // Returns whether this node is a storage node with a non-empty and intact disk.
   [[nodiscard]] bool is_holder() const;
   [[nodiscard]] bool has_enough_holders(const Membership& next, const Evidence& evidence) const;
-  // Returns whether next releases a replica whose pages this node has, although no node that stores
-  // the segment in next has recently reported its pages.
+  // Returns whether next releases a segment whose pages this node has as a replica or a retired
+  // node, although no node that stores the segment in next has recently reported its pages.
   [[nodiscard]] bool releases_last_pages(const Membership& next, const Evidence& evidence) const;
   [[nodiscard]] bool is_recent(MonotonicTime report_time) const;
   // Returns whether the source of notice has applied a later epoch than this node's replica of the

@@ -11,25 +11,15 @@ import signal
 import subprocess
 import time
 
-import psycopg
 from harness import BugFound, Cluster, run_reproduction, start_cluster, wait_until
+from support.node_control import ROW_COUNT, get_row_count
 
-ROW_COUNT = 20000
 OTHER_NODES = [f"storage-{number}" for number in range(2, 8)]
 
 
 def start_all_nodes(cluster: Cluster) -> None:
     with contextlib.suppress(subprocess.TimeoutExpired):
         cluster.run_cli("cluster", "start", check=False, timeout=8)
-
-
-def get_row_count(cluster: Cluster) -> int | str:
-    try:
-        settings = "-c statement_timeout=3000"
-        with cluster.open_connection(connect_timeout=2, options=settings) as connection:
-            return connection.execute("SELECT count(*) FROM parcels").fetchone()[0]
-    except psycopg.Error as error:
-        return str(error).splitlines()[0]
 
 
 def reproduce_bug(options: argparse.Namespace) -> None:

@@ -204,6 +204,68 @@ TEST_F(LostPagesTest, OneReplicaWithPagesReleasesTheReplica) {
   EXPECT_GT(get_version_after_restart(), kInitialMembershipVersion);
 }
 
+TEST_F(LostPagesTest, RelayedReportOfPagesExpires) {
+  restart_without_pages(select_storage({7, 8, 9, 10, 11}));
+  crash(select_storage({6, 9, 10, 11}));
+  run_for(100ms);
+  // Node 6 reports its pages, but is not a third holder.
+  get_cluster().get_device(get_storage_id(6)).image.files.clear();
+  crash(select_storage({1, 2, 3, 4, 5, 7, 8}));
+  run_for(100ms);
+  restart(select_storage({0, 6, 7, 8}));
+  run_for(5s);
+  crash(select_storage({6}));
+  run_for(3s);
+  restart(select_storage({9, 10, 11}));
+  run_for(10s);
+  EXPECT_EQ(get_placement(survivor_).get_version(), kInitialMembershipVersion);
+}
+
+// kOldNode stops while it is retired (M8), and misses its release.
+class RetiredSurvivorTest : public MembershipScenario {
+ protected:
+  // The final checks cannot hold after every replica has lost its pages.
+  void TearDown() override {}
+
+  // Returns whether kOldNode adopts its release after lost_nodes have lost their page stores.
+  bool is_released_after_loss(const Nodes& lost_nodes) {
+    commit(kWriterA, plan_increment({kX, kY}));
+    run_for(20s);
+    add_learner(kOldNode, kNewNode);
+    publish();
+    wait_until_complete(kNewNode);
+    promote_and_retain(kOldNode, kNewNode);
+    publish();
+    commit(kWriterA, plan_increment({kX, kY}));
+    run_for(20s);
+    crash({kOldNode});
+    release_retired_nodes();
+    publish();
+    run_for(1s);
+    crash(get_cluster().get_all_nodes());
+    run_for(100ms);
+    for (const NodeId node : lost_nodes) {
+      get_cluster().get_device(node).image.store_entries.clear();
+    }
+    restart(get_cluster().get_storage_nodes());
+    run_for(5s);
+    const StorageNode& survivor = get_cluster().find_storage(kOldNode)->storage_node;
+    return survivor.get_placement().get_membership().count_groups(kOldNode) == 0;
+  }
+};
+
+TEST_F(RetiredSurvivorTest, NodesWithoutPagesDoNotReleaseIt) {
+  get_cluster().set_observing(false);
+  EXPECT_FALSE(is_released_after_loss(select_storage({1, 2, 3, 4, 5, 6})));
+}
+
+TEST_F(RetiredSurvivorTest, ThreeReplicasWithPagesReleaseIt) {
+  EXPECT_TRUE(is_released_after_loss(select_storage({1, 2, 6})));
+  restart({kWriterA});
+  wait_until_ready({kWriterA});
+  EXPECT_EQ(read_number(kWriterA, kX), 2);
+}
+
 // While nodes 0 and 3 are down, node 6 replaces each in a third of the groups. Three other disks
 // are then lost, so each has the third intact replica of the groups that the other has left.
 class StaleNodesTest : public MembershipScenario {
