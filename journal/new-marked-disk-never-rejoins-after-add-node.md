@@ -1,0 +1,25 @@
+# A replaced disk marked by `create-volume` does not rejoin after `add-node`
+
+## Found by
+
+An independent model tester, report `upgrade-operations`.
+
+## Symptom
+
+The cluster had its initial membership, and the cluster file listed a node that had not joined. A replaced disk that
+`create-volume` had marked was still `recovering` after 30 s, and `cluster status` suggested `force-restart` on a working
+cluster. The tester saw no data loss, and an unmarked disk rejoined.
+
+## Cause
+
+From the tester's reading: for a marked, empty disk, `LogStore::open` derives a membership of version 1 from the current
+cluster file, with another checksum. `NodeContext::handle_notice` adopts only higher versions, so each side drops the
+other's messages.
+
+## Fix
+
+Open. No fix was attempted, for lack of time.
+
+## Test
+
+`tests/known_issues/marked_disk_never_rejoins_after_add_node.py`, an expected failure.
