@@ -14,7 +14,7 @@ The join became the inner input of a nested loop, and [each restart returned fur
 
 ## Fix
 
-In a modifying statement, an input with a locking clause counts as volatile, so it is read once and hashed.
+An input with a claim counts as volatile, so it is read once and hashed.
 
 ## Cost
 

@@ -16,7 +16,7 @@ statement has changed, so each run returned further rows.
 
 ## Fix
 
-In a modifying statement, an input with a locking clause counts as volatile. No input that is written after a volatile lateral one
+An input with [a claim](new-locking-lookup-locks-unrelated-rows.md) counts as volatile. No input that is written after a volatile lateral one
 is joined before it, unless it has at most one matching row. The target counts as written last.
 
 Reading the whole join before the first change was rejected: two workers of one depot would then get the same job.

@@ -59,6 +59,7 @@ related bug. The confirmed open bugs are the README's [known issues](../README.m
 | Schema | Under overlapping faults and with 1 MiB caches, one schema change got no answer for 40 s |
 | Upgrades | One invalid view of 0.1.0 makes `pg_dump` fail. A `regnamespace` literal that names a dropped schema ends `verify --tables` |
 | Clients | psql's `\df`, `\da`, `\do`, `\dd`, `\dc`, `\dF` and `\sf`, JDBC's `getFunctions`, and `pg_dump -n '*'` fail with errors |
+| Portals | `FETCH` from a bound but unexecuted `RETURNING` portal is described as `NoData`, or gets `0A000` |
 | Upgrades | The package still has version 0.1.0 |
 
 ## From reading the code

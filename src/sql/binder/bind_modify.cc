@@ -27,6 +27,7 @@ Result<const TableSchema*> resolve_target(StatementState& state, const ast::Qual
   }
   state.record_access((*table)->id, command);
   state.plan.is_modifying = true;
+  state.plan.changed_tables.push_back(*table);
   state.plan.is_writing = true;
   return *table;
 }

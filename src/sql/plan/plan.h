@@ -65,6 +65,8 @@ struct Plan {
   std::vector<ResultColumn> columns;
   // Has an INSERT, UPDATE or DELETE, possibly in WITH.
   bool is_modifying = false;
+  // The targets of those statements.
+  std::vector<const TableSchema*> changed_tables;
   // Modifies, locks rows or calls a SystemFunction that writes.
   bool is_writing = false;
   bool calls_setval = false;

@@ -1,7 +1,5 @@
 #include "sql/planner/join_planner.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
 #include <numeric>
 
@@ -11,6 +9,7 @@
 #include "sql/planner/estimate.h"
 #include "sql/planner/index_choice.h"
 #include "sql/planner/leakproof.h"
+#include "sql/planner/volatile_inputs.h"
 
 namespace quorate::planner {
 namespace {
@@ -84,50 +83,6 @@ bool is_plain_scan(const Node& root, std::span<const Expression> conjuncts,
   const auto* filter = root.get_if<plan::Filter>();
   return filter != nullptr ? is_plain_scan(root.inputs[0], filter->conjuncts, is_excluded)
                            : root.get_if<plan::TableScan>() != nullptr;
-}
-
-// Returns whether a restart of root can run a locking clause again.
-bool has_locking_clause(const Plan& plan, const Node& root) {
-  bool is_found = false;
-  absl::flat_hash_set<const plan::Query*> visited_queries;
-  std::vector<const plan::Query*> pending_queries;
-  const auto queue_query = [&](const plan::Query& query) {
-    if (visited_queries.insert(&query).second) pending_queries.push_back(&query);
-  };
-  const auto inspect_expression = [&](const Expression& expression) {
-    static_cast<void>(contains_expression(expression, [&](const Expression& part) {
-      const auto* subquery = part.get_if<plan::SubqueryReference>();
-      if (subquery != nullptr && !subquery->outer_slots.empty()) {
-        queue_query(plan.subqueries[subquery->index]);
-      }
-      return false;
-    }));
-  };
-  const auto inspect_node = [&](const Node& node) {
-    is_found |= node.get_if<plan::Lock>() != nullptr;
-    visit_expressions(node, inspect_expression);
-    if (const auto* with = node.get_if<plan::With>()) {
-      for (const std::uint32_t index : with->common_table_indexes) {
-        queue_query(plan.common_tables[index].query);
-      }
-    }
-  };
-  visit_nodes(root, inspect_node);
-  while (!pending_queries.empty() && !is_found) {
-    const plan::Query& query = *pending_queries.back();
-    pending_queries.pop_back();
-    std::ranges::for_each(query.outputs, inspect_expression);
-    visit_nodes(query.root, inspect_node);
-  }
-  return is_found;
-}
-
-// A locking clause skips the rows that its statement has changed, so under a LIMIT each restart
-// returns further rows.
-JoinInput make_join_input(const Plan& plan, Node root) {
-  JoinInput input(std::move(root));
-  input.is_volatile |= plan.is_modifying && has_locking_clause(plan, input.node);
-  return input;
 }
 
 // Joins a planned left input to right by any join but a full one.

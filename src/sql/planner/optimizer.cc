@@ -12,6 +12,7 @@
 #include "sql/planner/leakproof.h"
 #include "sql/planner/optional_filter.h"
 #include "sql/planner/subquery_joins.h"
+#include "sql/planner/volatile_inputs.h"
 
 namespace quorate::planner {
 namespace {
@@ -308,6 +309,17 @@ class NodeOptimizer {
   PlannedNode operator()(plan::Lock& lock) {
     const bool passes_order = lock.is_inherited || order_.keys.empty();
     return optimize_input(take_conjuncts(), passes_order ? order_ : OrderRequest());
+  }
+
+  PlannedNode operator()(plan::Modify& modify) {
+    PlannedNode result = optimize_opaque_node();
+    Node& input = result.node.inputs[0];
+    // The sort reads every row before the first change, so each run of the claim has the same rows.
+    if (has_repeated_claim(plan_, modify, input)) {
+      input = make_node(plan::Sort{.keys = {{.column = {modify.key_slot, TypeId::kBytea}}}},
+                        std::move(input));
+    }
+    return result;
   }
 
   template <typename OtherOperation>

@@ -5,6 +5,7 @@
 #include "sql/plan/traversal.h"
 #include "sql/plan/vector_operations.h"
 #include "sql/planner/estimate.h"
+#include "sql/planner/volatile_inputs.h"
 
 namespace quorate::planner {
 namespace {
@@ -108,7 +109,8 @@ std::optional<std::vector<plan::Column>> find_inner_keys(const Semijoin& join,
 
 class SubqueryJoiner {
  public:
-  SubqueryJoiner(Node outer, const OrderRequest& order) : outer_(std::move(outer)), order_(order) {}
+  SubqueryJoiner(const Plan& plan, Node outer, const OrderRequest& order)
+      : plan_(plan), outer_(std::move(outer)), order_(order) {}
 
   // filters are the other conditions on the outer input.
   void join_exists(Semijoin join, const ConjunctList& filters) {
@@ -180,6 +182,8 @@ class SubqueryJoiner {
     const SlotSet outer_slots = get_written_slots(outer_);
     std::optional<std::vector<plan::Column>> keys = find_inner_keys(join, outer_slots);
     if (!keys || std::ranges::any_of(join.conjuncts, plan::is_volatile)) return false;
+    // It could run once for each key.
+    if (has_volatile_lateral(plan_, outer_)) return false;
     std::vector<Expression> inner_filters =
         plan::take_elements(join.conjuncts, [&](const Expression& conjunct) {
           return !plan::has_intersection(get_read_slots(conjunct), outer_slots);
@@ -192,6 +196,7 @@ class SubqueryJoiner {
     return true;
   }
 
+  const Plan& plan_;
   Node outer_;
   const OrderRequest& order_;
   std::size_t join_count_ = 0;
@@ -207,7 +212,7 @@ bool has_independent_input(const Plan& plan, const Expression& conjunct) {
 
 Node join_subqueries(const Plan& plan, Node input, std::vector<Expression>& conjuncts,
                      const OrderRequest& order) {
-  SubqueryJoiner joiner(std::move(input), order);
+  SubqueryJoiner joiner(plan, std::move(input), order);
   for (auto conjunct = conjuncts.begin(); conjunct != conjuncts.end();) {
     const auto list_filters = [&] {
       ConjunctList filters = list_conjuncts(conjuncts);

@@ -173,11 +173,12 @@ class ExtendedQuery final : public Batch {
       session_.portals.close_portal(request.portal_name);
       return result;
     }
+    const bool is_unprepared = follows_unnamed_parse_ && request.statement_name.empty();
     if (must_start_at_bind(*portal->statement, request.portal_name)) {
-      TRY(locate_failure(start_at_bind(*portal, request.portal_name),
+      TRY(locate_failure(start_at_bind(*portal, request.portal_name, is_unprepared),
                          *portal->statement->get_parsed().get_source()));
     } else if (const ExecuteRequest* execute = find_next_execute(request.portal_name);
-               execute != nullptr && follows_unnamed_parse_ && request.statement_name.empty()) {
+               execute != nullptr && is_unprepared) {
       TRY(locate_failure(plan_unprepared_portal(*portal, *execute),
                          *portal->statement->get_parsed().get_source()));
     }
@@ -212,7 +213,8 @@ class ExtendedQuery final : public Batch {
     return find_next_execute(portal_name) == nullptr && is_unmodifying_query(statement);
   }
 
-  Result<void> start_at_bind(Portal& portal, std::string_view portal_name) {
+  Result<void> start_at_bind(Portal& portal, std::string_view portal_name,
+                             bool may_change_columns) {
     const auto executes_portal = [&](const Request& request) {
       const auto* execute = std::get_if<ExecuteRequest>(&request);
       return execute != nullptr && execute->portal_name == portal_name;
@@ -220,7 +222,7 @@ class ExtendedQuery final : public Batch {
     // A one-shot transaction cannot hide its writes from a deferred query.
     const bool may_defer =
         !context_.is_one_shot() || std::ranges::none_of(later_requests_, executes_portal);
-    if (may_defer && TRY(session_.executor.try_defer_portal(portal))) return {};
+    if (may_defer && TRY(session_.executor.try_defer_portal(portal, may_change_columns))) return {};
     return start_portal(portal);
   }
 
