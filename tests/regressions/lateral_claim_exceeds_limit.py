@@ -1,4 +1,4 @@
-"""A claim of two jobs per depot with LATERAL (... LIMIT 2 FOR UPDATE SKIP LOCKED) changes every job.
+"""A claim per depot with LATERAL (... LIMIT 2 FOR UPDATE SKIP LOCKED) changes every job.
 
 One connection, no fault. --control omits the redundant condition of the outer WHERE clause.
 """
