@@ -14,11 +14,11 @@ The keys of the `EXISTS` became the first input of the join, so [the claim](new-
 
 ## Fix
 
-Beside a volatile lateral input, `EXISTS` and `IN` are not turned into inner joins.
+Beside a volatile lateral input, `EXISTS` and `IN` become inner joins only if they read inputs that are written before it.
 
 ## Cost
 
-Such a condition no longer narrows the rows for which the lateral input runs.
+A condition on a later input no longer narrows the rows for which the lateral input runs.
 
 ## Test
 

@@ -17,6 +17,7 @@ class SortOperator final : public Operator {
  public:
   SortOperator(OperatorParts parts, const plan::Sort& sort)
       : Operator(std::move(parts)), sort_(sort), sorter_(get_frame()) {
+    if (sort.keys.empty()) return;
     get_input().add_early_filter(sort.keys[0].column.slot, [this] { return is_beyond_limit(); });
   }
 
@@ -26,7 +27,7 @@ class SortOperator final : public Operator {
   }
 
   Result<bool> advance() override {
-    if (!std::exchange(is_sorted_, true)) TRY(read_input());
+    if (!std::exchange(is_sorted_, true)) TRY(sort_.keys.empty() ? buffer_input() : read_input());
     if (!TRY(sorter_.advance())) return false;
     sorter_.store_slots(sort_.buffered_slots);
     return true;
@@ -49,6 +50,15 @@ class SortOperator final : public Operator {
     const plan::SortKey& key = sort_.keys[0];
     return rejected_key_ &&
            is_sorted_after(key, get_frame().slots[key.column.slot], *rejected_key_);
+  }
+
+  Result<void> buffer_input() {
+    while (TRY(get_input().advance())) {
+      sorter_.add_key(TypeId::kInt8, Value::from_integer(0));
+      sorter_.add_slots(sort_.buffered_slots);
+      TRY(sorter_.finish_row());
+    }
+    return sorter_.sort_rows();
   }
 
   Result<void> read_input() {

@@ -243,6 +243,7 @@ class OperationFormatter {
   }
 
   std::string operator()(const plan::Sort& sort) const {
+    if (sort.keys.empty()) return "Materialize";
     return (sort.is_first_key_ordered ? "Incremental Sort: " : "Sort: ") +
            format_list(sort.keys, [&](const plan::SortKey& key) {
              return format_.format_slot(key.column.slot) + (key.order.is_descending ? " DESC" : "");

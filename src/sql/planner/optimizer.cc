@@ -314,10 +314,9 @@ class NodeOptimizer {
   PlannedNode operator()(plan::Modify& modify) {
     PlannedNode result = optimize_opaque_node();
     Node& input = result.node.inputs[0];
-    // The sort reads every row before the first change, so each run of the claim has the same rows.
-    if (has_repeated_claim(plan_, modify, input)) {
-      input = make_node(plan::Sort{.keys = {{.column = {modify.key_slot, TypeId::kBytea}}}},
-                        std::move(input));
+    // A sort without keys reads every row before the first change, and keeps their order.
+    if (has_locking_self_join(plan_, modify, input) || has_repeated_claim(plan_, modify, input)) {
+      input = make_node(plan::Sort{}, std::move(input));
     }
     return result;
   }

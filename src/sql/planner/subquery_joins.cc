@@ -182,8 +182,8 @@ class SubqueryJoiner {
     const SlotSet outer_slots = get_written_slots(outer_);
     std::optional<std::vector<plan::Column>> keys = find_inner_keys(join, outer_slots);
     if (!keys || std::ranges::any_of(join.conjuncts, plan::is_volatile)) return false;
-    // It could run once for each key.
-    if (has_volatile_lateral(plan_, outer_)) return false;
+    // The lateral input could run once for each key.
+    if (follows_volatile_lateral(plan_, outer_, join.conjuncts)) return false;
     std::vector<Expression> inner_filters =
         plan::take_elements(join.conjuncts, [&](const Expression& conjunct) {
           return !plan::has_intersection(get_read_slots(conjunct), outer_slots);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/plan/traversal.h"
+#include "sql/plan/vector_operations.h"
 
 namespace quorate::planner {
 namespace {
@@ -63,16 +64,36 @@ JoinInput make_join_input(const Plan& plan, Node root) {
   return input;
 }
 
-bool has_volatile_lateral(const Plan& plan, const Node& root) {
+bool follows_volatile_lateral(const Plan& plan, const Node& root,
+                              std::span<const Expression> conjuncts) {
+  const SlotSet root_slots = get_written_slots(root);
+  SlotSet read_slots;
+  for (const Expression& conjunct : conjuncts) {
+    for (const Slot slot : get_read_slots(conjunct)) {
+      if (root_slots.contains(slot)) read_slots.insert(slot);
+    }
+  }
   bool is_found = false;
   visit_nodes(root, [&](const Node& node) {
     const auto* join = node.get_if<plan::Join>();
     if (is_found || join == nullptr || join->stops_at_first_match()) return;
     const Node& right = node.inputs[1];
     is_found = (has_volatile_expression(right) || has_claim(plan, right)) &&
-               !get_outer_slots(right).empty();
+               !get_outer_slots(right).empty() &&
+               !plan::is_subset(read_slots, get_written_slots(node.inputs[0]));
   });
   return is_found;
+}
+
+bool has_locking_self_join(const Plan& plan, const plan::Modify& modify, const Node& input) {
+  if (modify.kind == plan::Modify::Kind::kInsert) return false;
+  bool locks_target = false;
+  visit_nodes(input, [&](const Node& node) {
+    const auto* lock = node.get_if<plan::Lock>();
+    locks_target |= lock != nullptr &&
+                    std::ranges::count(lock->tables, modify.table, &plan::LockedTable::table) > 0;
+  });
+  return locks_target && !has_claim(plan, input);
 }
 
 bool has_repeated_claim(const Plan& plan, const plan::Modify& modify, const Node& input) {
@@ -82,7 +103,8 @@ bool has_repeated_claim(const Plan& plan, const plan::Modify& modify, const Node
   };
   const auto is_repeated_claim = [&](const Expression& part) {
     const auto* subquery = part.get_if<plan::SubqueryReference>();
-    if (subquery == nullptr || subquery->outer_slots.empty() ||
+    if (subquery == nullptr || subquery->kind == plan::SubqueryReference::Kind::kExists ||
+        subquery->outer_slots.empty() ||
         std::ranges::any_of(subquery->outer_slots, is_target_slot)) {
       return false;
     }

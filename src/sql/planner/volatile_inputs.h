@@ -12,8 +12,15 @@ namespace quorate::planner {
 // The result is also volatile if root has a claim.
 [[nodiscard]] JoinInput make_join_input(const Plan& plan, Node root);
 
-// Returns whether root joins a lateral input that has a claim or a volatile expression.
-[[nodiscard]] bool has_volatile_lateral(const Plan& plan, const Node& root);
+// Returns whether root joins a lateral input that has a claim or a volatile expression, and
+// conjuncts read a slot of root that is not written before that input.
+[[nodiscard]] bool follows_volatile_lateral(const Plan& plan, const Node& root,
+                                            std::span<const Expression> conjuncts);
+
+// Returns whether input, the planned input of modify, locks the target table and has no claim, so
+// that it must not skip the rows that modify changes.
+[[nodiscard]] bool has_locking_self_join(const Plan& plan, const plan::Modify& modify,
+                                         const Node& input);
 
 // Returns whether a condition of input, the planned input of modify, has a correlated claim that
 // does not depend on the target row, but may run for each.

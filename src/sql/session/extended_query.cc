@@ -173,7 +173,8 @@ class ExtendedQuery final : public Batch {
       session_.portals.close_portal(request.portal_name);
       return result;
     }
-    const bool is_unprepared = follows_unnamed_parse_ && request.statement_name.empty();
+    const bool is_unprepared =
+        follows_unnamed_parse_ && request.statement_name.empty() && !may_describe_statement_next();
     if (must_start_at_bind(*portal->statement, request.portal_name)) {
       TRY(locate_failure(start_at_bind(*portal, request.portal_name, is_unprepared),
                          *portal->statement->get_parsed().get_source()));
@@ -184,6 +185,16 @@ class ExtendedQuery final : public Batch {
     }
     sink_.add_acknowledgement(Acknowledgement::kBindComplete);
     return {};
+  }
+
+  // Its answer has the columns of the Parse, so the portal must keep them.
+  [[nodiscard]] bool may_describe_statement_next() const {
+    for (const Request& request : later_requests_) {
+      const auto* describe = std::get_if<DescribeRequest>(&request);
+      if (describe == nullptr) return false;
+      if (describe->target == RequestTarget::kStatement) return true;
+    }
+    return later_requests_.empty();
   }
 
   Result<void> plan_unprepared_portal(Portal& portal, const ExecuteRequest& execute) {
