@@ -17,10 +17,13 @@ Where it was no search key, [the claim](new-lateral-claim-exceeds-limit.md) ran 
 Such a plan reads all its rows before the first change. A subquery that refers to the target row is unchanged, and can exceed its
 limit, as in PostgreSQL.
 
+Report `claim-fixes` showed the same for a claim that is the hash key of a second join, which now counts too. It also saw a claim in the
+`FROM` of an `EXISTS` exceed its limit. No fix was attempted for that, and `tests/known_issues/claim_inside_exists_exceeds_limit.py` is expected to fail.
+
 ## Cost
 
 A sort of the changed rows. In such a plan, two outer rows with equal values claim the same rows.
 
 ## Test
 
-`tests/regressions/correlated_claim_exceeds_limit.py`
+`tests/regressions/correlated_claim_exceeds_limit.py` and `correlated_claim_with_join_exceeds_limit.py`

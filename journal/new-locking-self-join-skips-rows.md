@@ -1,25 +1,29 @@
-# An `UPDATE` skipped rows of a locking subquery on its own table
+# An `UPDATE` skips rows of a locking subquery on its own table (open)
 
 ## Found by
 
-An independent model tester, report `claim-fixes`.
+Independent model testers, reports `claim-fixes` and `self-join-fixes`.
 
 ## Symptom
 
-A swap of two positions stored one of them twice, and a `LATERAL` lookup stored NULL. Some plans of PostgreSQL do the same.
+A swap of two positions stores one of them twice, a `LATERAL` lookup stores NULL, and an `EXISTS` misses its row. Some plans of
+PostgreSQL 15 do the same.
 
 ## Cause
 
-A locking clause skips the rows that its statement has changed, and it ran between the changes.
+A locking clause skips the rows that its statement has changed, and it runs between the changes.
 
 ## Fix
 
-Unless its input has a claim, such a statement reads all its rows before the first change.
+Two attempts were undone. Treating each such input as volatile [locked unrelated rows](new-locking-lookup-locks-unrelated-rows.md).
 
-## Cost
-
-The input is buffered, and can spill.
+Reading the whole input before the first change broke statements that have one result in every plan of PostgreSQL. A `DELETE` of
+duplicates removed the last copy, a locking guard saw no earlier change, and `currval` repeated a value.
 
 ## Test
 
-`tests/regressions/locking_self_join_skips_rows.py` and `locking_lookup_of_target_stores_null.py`
+In `tests/known_issues`, these are expected to fail: `locking_self_join_skips_rows.py`, `locking_lookup_of_target_stores_null.py`,
+`locking_common_table_skips_rows.py` and `locking_exists_skips_joined_rows.py`.
+
+In `tests/regressions`, these fail with the second attempt: `locking_semijoin_deletes_last_duplicate.py`,
+`locking_self_join_bypasses_guard.py` and `locking_self_join_repeats_currval.py`.

@@ -315,7 +315,7 @@ class NodeOptimizer {
     PlannedNode result = optimize_opaque_node();
     Node& input = result.node.inputs[0];
     // A sort without keys reads every row before the first change, and keeps their order.
-    if (has_locking_self_join(plan_, modify, input) || has_repeated_claim(plan_, modify, input)) {
+    if (has_repeated_claim(plan_, modify, input)) {
       input = make_node(plan::Sort{}, std::move(input));
     }
     return result;

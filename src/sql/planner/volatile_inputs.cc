@@ -85,17 +85,6 @@ bool follows_volatile_lateral(const Plan& plan, const Node& root,
   return is_found;
 }
 
-bool has_locking_self_join(const Plan& plan, const plan::Modify& modify, const Node& input) {
-  if (modify.kind == plan::Modify::Kind::kInsert) return false;
-  bool locks_target = false;
-  visit_nodes(input, [&](const Node& node) {
-    const auto* lock = node.get_if<plan::Lock>();
-    locks_target |= lock != nullptr &&
-                    std::ranges::count(lock->tables, modify.table, &plan::LockedTable::table) > 0;
-  });
-  return locks_target && !has_claim(plan, input);
-}
-
 bool has_repeated_claim(const Plan& plan, const plan::Modify& modify, const Node& input) {
   if (modify.kind == plan::Modify::Kind::kInsert) return false;
   const auto is_target_slot = [&](Slot slot) {
@@ -123,6 +112,11 @@ bool has_repeated_claim(const Plan& plan, const plan::Modify& modify, const Node
       inspect_conjuncts(filter->conjuncts);
     } else if (const auto* join = node.get_if<plan::Join>()) {
       inspect_conjuncts(join->conjuncts);
+      // Only an earlier join can repeat the row that a hash key reads.
+      if (node.inputs[0].get_if<plan::Join>() == nullptr) return;
+      for (const plan::JoinKey& key : join->keys) {
+        is_found = is_found || contains_expression(key.left, is_repeated_claim);
+      }
     }
   });
   return is_found;

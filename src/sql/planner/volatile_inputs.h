@@ -17,11 +17,6 @@ namespace quorate::planner {
 [[nodiscard]] bool follows_volatile_lateral(const Plan& plan, const Node& root,
                                             std::span<const Expression> conjuncts);
 
-// Returns whether input, the planned input of modify, locks the target table and has no claim, so
-// that it must not skip the rows that modify changes.
-[[nodiscard]] bool has_locking_self_join(const Plan& plan, const plan::Modify& modify,
-                                         const Node& input);
-
 // Returns whether a condition of input, the planned input of modify, has a correlated claim that
 // does not depend on the target row, but may run for each.
 [[nodiscard]] bool has_repeated_claim(const Plan& plan, const plan::Modify& modify,
