@@ -57,7 +57,7 @@ class GroupStates {
   Frame& frame_;
   const plan::Aggregation& aggregation_;
   std::vector<std::unique_ptr<Aggregator>> aggregators_;
-  RowBuffer dependent_values_;
+  RowVector dependent_values_;
   std::vector<Value> scratch_row_;
 };
 

@@ -8,7 +8,7 @@
 
 #include "sql/catalog/schema.h"
 #include "sql/evaluator/expression_frame.h"
-#include "sql/spill/row_buffer.h"
+#include "sql/spill/row_vector.h"
 #include "types/type.h"
 
 namespace quorate::executor {
@@ -70,7 +70,7 @@ class KeyTable {
 
   std::vector<TypeId> types_;
   MemoryAccount memory_;
-  RowBuffer keys_;
+  RowVector keys_;
   absl::flat_hash_set<Entry, Hash, Equal> entries_;
 };
 

@@ -75,7 +75,7 @@ class LookupCacheOperator final : public Operator {
   std::vector<Slot> slots_;
   KeyTable keys_;
   // For each of keys_, the row and whether there is one.
-  RowBuffer rows_;
+  RowVector rows_;
   std::vector<bool> has_rows_;
   std::size_t lookup_count_ = 0;
   std::size_t hit_count_ = 0;

@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "sql/spill/row_buffer.h"
+#include "sql/spill/row_vector.h"
 #include "sql/spill/spill_file.h"
 
 namespace quorate {
@@ -53,7 +53,7 @@ class RowStore {
   std::size_t width_;
   std::size_t row_count_ = 0;
   // The rows are those of first_rows_, then of spilled_groups_, then of last_group_.
-  RowBuffer first_rows_;
+  RowVector first_rows_;
   std::vector<SpilledGroup> spilled_groups_;
   RowGroup last_group_;
   std::size_t last_group_bytes_ = 0;

@@ -1,8 +1,8 @@
-#include "sql/spill/row_buffer.h"
+#include "sql/spill/row_vector.h"
 
 namespace quorate {
 
-Result<void> RowBuffer::append_row(std::span<const Value> row) {
+Result<void> RowVector::append_row(std::span<const Value> row) {
   const std::size_t chunk_index = row_count_++ / kChunkRowCount;
   if (chunk_index == chunks_.size()) {
     // Most buffers stay small, so the first chunk grows on demand.
@@ -16,7 +16,7 @@ Result<void> RowBuffer::append_row(std::span<const Value> row) {
   return memory_.add_bytes(get_memory_size(row) + 1);
 }
 
-void RowBuffer::clear() {
+void RowVector::clear() {
   if (row_count_ == 0) return;
   row_count_ = 0;
   chunks_.resize(1);

@@ -9,9 +9,9 @@
 namespace quorate {
 
 // A sequence of rows of one width, in memory. It grows in chunks, so no append copies many rows.
-class RowBuffer {
+class RowVector {
  public:
-  RowBuffer(MemoryAccount& memory, std::size_t width)
+  RowVector(MemoryAccount& memory, std::size_t width)
       : memory_(memory.create_child()), width_(width) {}
 
   // Invalidates the results of get_row.
