@@ -47,3 +47,5 @@ include(cmake/packaging.cmake)
 
 enable_testing()
 add_subdirectory(tests)
+
+include(cmake/precompiled_headers.cmake)

@@ -1,7 +1,7 @@
 # make           builds build/release/quorate
 # make test      builds and runs the tests; PRESET=asan adds AddressSanitizer and UBSan
 # make demo      runs the freight workload on a local cluster and kills a writer
-# make lint      runs the formatter, the linters and the layer check
+# make lint      runs the formatter, the linters and the layer check; SINCE=COMMIT selects changed files
 # make install   installs the binary under PREFIX
 # make package   builds a Debian package in build/release
 # make profile   records the execution profile that guides the optimizer
@@ -50,10 +50,10 @@ test-threads: configure
 demo: all
 	$(BUILD_DIRECTORY)/quorate demo
 
-lint: configure
-	@tools/install-packages lint test
-	cmake --preset $(PRESET) --log-level=WARNING
-	tools/lint $(BUILD_DIRECTORY) $(JOBS)
+lint:
+	@tools/install-packages build lint test
+	@cmake --preset lint --log-level=WARNING >/dev/null
+	tools/lint build/lint $(JOBS) $(SINCE)
 
 install: all
 	cmake --install $(BUILD_DIRECTORY) --prefix $(PREFIX)
