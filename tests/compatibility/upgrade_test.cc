@@ -86,7 +86,8 @@ TEST_P(UpgradeTest, RestoresBackup) {
   expect_released_results();
 }
 
-INSTANTIATE_TEST_SUITE_P(Releases, UpgradeTest, testing::Values("0.1.0", "9e4685c", "af8ddc8"));
+INSTANTIATE_TEST_SUITE_P(Releases, UpgradeTest,
+                         testing::Values("0.1.0", "9e4685c", "af8ddc8", "ef5b437"));
 
 class ReleasedRepositoryTest : public UpgradeTest {
  protected:
@@ -135,7 +136,8 @@ TEST_P(ReleasedRepositoryTest, AcceptsABackupOfTheUpgradedCluster) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Releases, ReleasedRepositoryTest, testing::Values("9e4685c", "af8ddc8"));
+INSTANTIATE_TEST_SUITE_P(Releases, ReleasedRepositoryTest,
+                         testing::Values("9e4685c", "af8ddc8", "ef5b437"));
 
 using RepositoryWithoutEpochIdsTest = ReleasedRepositoryTest;
 
