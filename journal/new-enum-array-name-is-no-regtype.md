@@ -14,7 +14,9 @@ Its cast of `udt_name` to `regtype` failed with `42704`.
 
 ## Fix
 
-`regtype` accepts that name, unless a type has it.
+`regtype` accepts that name, unless a type has it. A stored `'_m'::regtype` then changed its meaning when a type
+`_m` was created, so that statement now first rewrites such literals as `'m[]'`. This also covers those of earlier releases,
+which a canonical spelling at creation would not.
 
 ## Cost
 

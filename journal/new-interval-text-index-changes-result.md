@@ -20,7 +20,9 @@ an expression that the session evaluates in its own. Predicates of partial index
 No scan uses an index with such a key or predicate, whatever the settings are, so cached plans stay right.
 Refusing the index, as PostgreSQL does, would break backups of release 0.1.0.
 
-Not covered: writes still compute a `regtype::text` key with the session's `search_path`.
+At first, writes still computed a `regtype::text` key with the session's `search_path`, so a deleted row could keep its entry.
+`DefaultFormatScope` now fixes the path too. A rename of the type had the same effect, so each change to the names of types
+rebuilds these indexes in its transaction.
 
 ## Cost
 
@@ -28,4 +30,4 @@ Such an index serves only uniqueness and `ON CONFLICT`. Queries use another inde
 
 ## Test
 
-`tests/regressions/interval_text_index_changes_result.py`.
+`tests/regressions/interval_text_index_changes_result.py` and `StoredDefinitionTest`.

@@ -105,7 +105,7 @@ Result<Value> parse_valid_text(Type type, std::string_view text, const Evaluatio
     case kVoid:
       return Value::from_string("");
     default:
-      if (is_array_type(type.id)) return parse_array(type.id, text, context);
+
       if (is_enum_type(type.id)) return parse_enum(type.id, text, context);
       return make_error(ErrorCode::kFeatureNotSupported, "cannot accept a value of type {}",
                         format_type(type));
@@ -152,6 +152,7 @@ Result<Value> parse_text(Type type, std::string_view text, const EvaluationConte
   const bool is_encoded = type.id == kBytea || is_array_type(type.id);
   TRY(is_encoded ? check_row_size(text.size()) : check_value_size(text.size()));
   TRY(validate_utf8(text));
+  if (is_array_type(type.id)) return parse_array(type, text, context);
   return apply_input_typmod(type, parse_valid_text(type, text, context));
 }
 

@@ -7,6 +7,7 @@
 #include "types/cast.h"
 #include "types/function.h"
 #include "types/size_limits.h"
+#include "types/typmod.h"
 #include "types/wire_format.h"
 
 // What PostgreSQL cannot be the reference for: the context, the limits and unsupported input.
@@ -81,6 +82,14 @@ TEST_F(EvaluationTest, RestoredGeneratorRepeatsRandomValues) {
   EXPECT_EQ(generate_values({.seed_high = 1, .seed_low = 2}), values);
   values.merge(generate_values({.seed_high = 1, .seed_low = 3}));
   EXPECT_EQ(values.size(), 400U);
+}
+
+// As in PostgreSQL, COPY reads a field with the typmod of its column.
+TEST_F(EvaluationTest, ArrayInputReadsElementsWithTheTypmod) {
+  const Type type =
+      *resolve_type("interval", std::array<std::int32_t, 1>{kIntervalMinuteBit}, /*is_array=*/true);
+  EXPECT_EQ(format_value(type.id, *parse_text(type, "{5,1:02:03}", context_), context_),
+            "{00:05:00,01:02:00}");
 }
 
 TEST_F(EvaluationTest, RegclassUsesTheResolver) {

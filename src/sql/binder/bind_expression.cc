@@ -125,9 +125,10 @@ class ExpressionBinder {
       }
     }
     const std::optional<TypeId> element_type = get_type_info(type.id).element_type;
-    Expression operand = element_type && operands_[0].is(ast::Construct::kArray)
-                             ? TRY(bind_array(operands_[0].operands, element_type))
-                             : TRY(bind_expression(clause_, operands_[0]));
+    Expression operand =
+        element_type && operands_[0].is(ast::Construct::kArray)
+            ? TRY(bind_array(operands_[0].operands, Type{*element_type, type.typmod}))
+            : TRY(bind_expression(clause_, operands_[0]));
     operand = TRY(coerce_expression(state_, std::move(operand), type, CastContext::kExplicit));
     operand.type = type;
     return operand;
@@ -272,9 +273,9 @@ class ExpressionBinder {
     });
   }
 
-  // An enclosing cast supplies element_type.
+  // An enclosing cast supplies element_type. Its typmod takes part in reading an interval literal.
   [[nodiscard]] Result<Expression> bind_array(std::span<const ast::Expression> syntax,
-                                              std::optional<TypeId> element_type) const {
+                                              std::optional<Type> element_type) const {
     std::vector<Expression> elements = TRY(bind_expressions(clause_, syntax));
     if (std::ranges::any_of(get_type_ids(elements), is_array_type)) {
       return make_unsupported_error("a multidimensional array");
@@ -282,9 +283,9 @@ class ExpressionBinder {
     if (element_type) {
       for (Expression& element : elements) {
         element = TRY(
-            coerce_expression(state_, std::move(element), {*element_type}, CastContext::kExplicit));
+            coerce_expression(state_, std::move(element), *element_type, CastContext::kExplicit));
       }
-      return make_array({*element_type}, std::move(elements));
+      return make_array(*element_type, std::move(elements));
     }
     if (elements.empty()) {
       return make_error(ErrorCode::kIndeterminateDatatype, "cannot determine type of empty array");
@@ -302,7 +303,7 @@ class ExpressionBinder {
       return coerce_expression(state_, TRY(bind_expression(clause_, syntax)), type);
     }
     std::vector<Expression> arguments;
-    arguments.push_back(TRY(bind_array(syntax.operands[0].operands, TypeId::kOid)));
+    arguments.push_back(TRY(bind_array(syntax.operands[0].operands, Type{TypeId::kOid})));
     Function conversion{{.argument_types = {arguments[0].type.id}, .result_type = type},
                         convert_to_oid_vector};
     return make_call(state_, "oidvector", std::move(conversion), std::move(arguments));

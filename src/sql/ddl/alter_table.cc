@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/overloaded.h"
+#include "sql/catalog/default_format_scope.h"
 #include "sql/ddl/column_type.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/drop.h"
@@ -13,7 +14,6 @@
 #include "sql/ddl/table_scan.h"
 #include "sql/ddl/tables.h"
 #include "sql/ddl/views.h"
-#include "types/default_format_scope.h"
 #include "types/storage_encoding.h"
 
 namespace quorate {
@@ -223,7 +223,7 @@ class TableAlteration {
   Result<void> fill_last_column() {
     ColumnSchema& column = table_.columns.back();
     if (column.is_generated()) {
-      const DefaultFormatScope default_formats(context_.evaluation);
+      const DefaultFormatScope default_formats(context_);
       const RowExpression generation = TRY(bind_generation(context_, old_table_, column));
       return rewrite_table(context_, old_table_, table_,
                            [&](std::vector<Value>& row) -> Result<void> {

@@ -1,5 +1,8 @@
 #include "sql/ddl/ddl.h"
 
+#include <algorithm>
+#include <tuple>
+
 #include "base/overloaded.h"
 #include "sql/ddl/alter_table.h"
 #include "sql/ddl/catalog_editor.h"
@@ -16,6 +19,15 @@
 #include "sql/plan/privileges.h"
 
 namespace quorate {
+namespace {
+
+bool have_same_type_names(const Catalog& left, const Catalog& right) {
+  const auto get_key = [](const EnumSchema* schema) { return std::tie(schema->id, schema->name); };
+  return std::ranges::equal(left.list_objects<EnumSchema>(), right.list_objects<EnumSchema>(), {},
+                            get_key, get_key);
+}
+
+}  // namespace
 
 Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, const DdlParameters& parameters,
                               StatementContext& context, std::shared_ptr<const Catalog> catalog,
@@ -24,6 +36,7 @@ Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, const DdlParam
   const std::unique_ptr<CatalogEditor> owner =
       TRY(CatalogEditor::create(context, std::move(catalog)));
   CatalogEditor& editor = *owner;
+  const Catalog& old_catalog = editor.get_catalog();
   TRY(std::visit(
       Overloaded{
           [&](const ast::CreateTable& body) { return create_table(editor, body); },
@@ -51,6 +64,8 @@ Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, const DdlParam
           [&](const ast::ChangeOwner& body) { return check_owner_change(editor, body); },
       },
       statement.body));
+  if (!have_same_type_names(old_catalog, editor.get_catalog()))
+    TRY(rebuild_type_name_indexes(editor));
   if (!TRY(read_proposals(*context.transaction)).empty()) {
     editor.get_result().tasks.push_back({.kind = PostCommitTask::Kind::kEraseProposals});
   }

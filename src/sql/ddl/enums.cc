@@ -83,6 +83,38 @@ Result<bool> rename_casts(StatementContext& context, TableSchema& table, const E
   return is_changed;
 }
 
+// Also writes new_name into each stored cast and regtype literal that names the type.
+Result<void> set_type_name(CatalogEditor& editor, const EnumSchema& old_schema,
+                           std::string_view new_name) {
+  const Catalog& catalog = editor.get_catalog();
+  EnumSchema schema = old_schema;
+  TRY(add_missing_dependencies(editor, schema.id));
+  schema.name = new_name;
+  std::vector<TableSchema> changed_tables;
+  for (const TableSchema* old_table : catalog.list_objects<TableSchema>()) {
+    TableSchema table = *old_table;
+    if (TRY(rename_casts(editor.get_context(), table, old_schema, schema.name))) {
+      changed_tables.push_back(std::move(table));
+    }
+  }
+  TRY(put_renamed_object(editor, schema.id, schema,
+                         format_qualified_name(catalog.get_namespace_of(schema.id), schema.name)));
+  for (TableSchema& table : changed_tables) {
+    TRY(editor.put_object(std::move(table)));
+  }
+  return {};
+}
+
+// Fails unless a type can be given name. A stored regtype literal '_x' names the array type of x
+// only while no type is called _x, so such literals are rewritten as 'x[]' first.
+Result<void> reserve_type_name(CatalogEditor& editor, std::string_view namespace_name,
+                               std::string_view name) {
+  TRY(check_new_type_name(editor.get_catalog(), namespace_name, name));
+  if (!name.starts_with('_')) return {};
+  const EnumSchema* element = editor.get_catalog().find_enum(namespace_name, name.substr(1));
+  return element == nullptr ? Result<void>() : set_type_name(editor, *element, element->name);
+}
+
 Failure make_dependency_error(const EnumSchema& schema, const std::string& dependent) {
   return make_error(ErrorCode::kDependentObjectsStillExist,
                     "cannot drop type {} because {} depends on it", schema.name, dependent);
@@ -119,7 +151,7 @@ Result<void> drop_enum(CatalogEditor& editor, const EnumSchema& schema, bool cas
 Result<void> create_enum(CatalogEditor& editor, const ast::CreateEnum& statement) {
   const Catalog& catalog = editor.get_catalog();
   const ObjectId namespace_id = TRY(editor.resolve_user_namespace(statement.name.schema));
-  TRY(check_new_type_name(catalog, catalog.get_namespace_name(namespace_id), statement.name.name));
+  TRY(reserve_type_name(editor, catalog.get_namespace_name(namespace_id), statement.name.name));
   EnumSchema schema{.id = TRY(editor.allocate_member_id(namespace_id)),
                     .name = statement.name.name};
   schema.type = TRY(allocate_type_id(editor.get_catalog(), schema.id));
@@ -161,25 +193,10 @@ Result<void> add_enum_value(CatalogEditor& editor, const ast::AddEnumValue& stat
 }
 
 Result<void> rename_enum(CatalogEditor& editor, const ast::RenameEnum& statement) {
-  const Catalog& catalog = editor.get_catalog();
-  const EnumSchema& old_schema = *TRY(resolve_visible_enum(editor, statement.name));
-  EnumSchema schema = old_schema;
-  TRY(check_new_type_name(catalog, catalog.get_namespace_of(schema.id), statement.new_name));
-  TRY(add_missing_dependencies(editor, schema.id));
-  schema.name = statement.new_name;
-  std::vector<TableSchema> changed_tables;
-  for (const TableSchema* old_table : catalog.list_objects<TableSchema>()) {
-    TableSchema table = *old_table;
-    if (TRY(rename_casts(editor.get_context(), table, old_schema, schema.name))) {
-      changed_tables.push_back(std::move(table));
-    }
-  }
-  TRY(put_renamed_object(editor, schema.id, schema,
-                         format_qualified_name(catalog.get_namespace_of(schema.id), schema.name)));
-  for (TableSchema& table : changed_tables) {
-    TRY(editor.put_object(std::move(table)));
-  }
-  return {};
+  const ObjectId id = TRY(resolve_visible_enum(editor, statement.name))->id;
+  TRY(reserve_type_name(editor, editor.get_catalog().get_namespace_of(id), statement.new_name));
+  return set_type_name(editor, *editor.get_catalog().find_object<EnumSchema>(id),
+                       statement.new_name);
 }
 
 Result<void> drop_enums(CatalogEditor& editor, const ast::DropEnums& statement) {

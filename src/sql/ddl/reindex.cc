@@ -36,6 +36,29 @@ Result<bool> salvage_damaged_trees(CatalogEditor& editor, TableSchema& table) {
   return is_salvaged;
 }
 
+Result<void> rebuild_index(CatalogEditor& editor, const TableSchema& table, IndexSchema& index,
+                           ExistingRows existing_rows) {
+  TRY(editor.get_transaction().drop_tree(index.tree));
+  index.tree = TRY(editor.get_transaction().create_tree());
+  index.is_maintained = index.is_readable = true;
+  return fill_index(editor.get_context(), table, index, prepare_scan(editor, table, existing_rows));
+}
+
+// Returns whether an expression of index reads a regtype column, or may have a cast to regtype.
+bool may_convert_type_names(const TableSchema& table, const IndexSchema& index) {
+  const auto has_cast = [](std::string_view sql) {
+    return sql.find("regtype") != std::string_view::npos;
+  };
+  return has_cast(index.predicate_sql) ||
+         std::ranges::any_of(index.columns,
+                             [&](const IndexColumn& column) {
+                               return column.expression && has_cast(column.expression->sql);
+                             }) ||
+         std::ranges::any_of(index.expression_inputs, [&](std::uint16_t column_index) {
+           return get_scalar_type(table.columns[column_index].type.id) == TypeId::kRegtype;
+         });
+}
+
 }  // namespace
 
 Result<void> reindex_relation(CatalogEditor& editor, const ast::Reindex& statement,
@@ -61,12 +84,29 @@ Result<void> reindex_relation(CatalogEditor& editor, const ast::Reindex& stateme
           {.kind = PostCommitTask::Kind::kRebuildIndex, .constraint = {table.id, index.id}});
       continue;
     }
-    TRY(editor.get_transaction().drop_tree(index.tree));
-    index.tree = TRY(editor.get_transaction().create_tree());
-    index.is_maintained = index.is_readable = true;
-    TRY(fill_index(editor.get_context(), table, index, prepare_scan(editor, table, existing_rows)));
+    TRY(rebuild_index(editor, table, index, existing_rows));
   }
   return editor.put_object(std::move(table));
+}
+
+Result<void> rebuild_type_name_indexes(CatalogEditor& editor) {
+  for (const TableSchema* old_table : editor.get_catalog().list_objects<TableSchema>()) {
+    for (std::size_t position = 0; position < old_table->indexes.size(); ++position) {
+      const IndexSchema& index = old_table->indexes[position];
+      if (!may_convert_type_names(*old_table, index)) continue;
+      if (!index.is_readable) {
+        return make_error(
+            ErrorCode::kObjectNotInPrerequisiteState,
+            R"(types cannot change while index "{}", which reads their names, is incomplete)",
+            index.name);
+      }
+      TableSchema table = editor.get_table(old_table->id);
+      TRY(rebuild_index(editor, table, table.indexes[position],
+                        TRY(choose_existing_rows(editor, table, /*is_standalone=*/false))));
+      TRY(editor.put_object(std::move(table)));
+    }
+  }
+  return {};
 }
 
 Result<ObjectId> add_index_copy(CatalogEditor& editor, TableSchema table, ObjectId index_id) {

@@ -8,13 +8,13 @@
 #include <vector>
 
 #include "sql/binder/binder.h"
+#include "sql/catalog/default_format_scope.h"
 #include "sql/catalog/object_names.h"
 #include "sql/parser/format.h"
 #include "sql/parser/keywords.h"
 #include "sql/parser/parser.h"
 #include "types/array.h"
 #include "types/cast.h"
-#include "types/default_format_scope.h"
 #include "types/enum_type.h"
 #include "types/key_encoding.h"
 #include "types/wire_format.h"
@@ -497,7 +497,7 @@ Result<std::string> freeze_interval_default(StatementContext& context, const Col
   const ast::Expression root = TRY(parse_expression(column.default_sql));
   const auto* literal = std::get_if<ast::Literal>(&root.node);
   if (literal == nullptr || literal->kind != ast::Literal::Kind::kString) return column.default_sql;
-  const DefaultFormatScope default_formats(context.evaluation);
+  const DefaultFormatScope default_formats(context);
   const Value value = TRY(parse_text(column.type, literal->text, context.evaluation));
   return quote_string_literal(format_value(TypeId::kInterval, value, context.evaluation)) +
          "::interval";

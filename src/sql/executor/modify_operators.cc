@@ -1,10 +1,10 @@
 #include <algorithm>
 
+#include "sql/catalog/default_format_scope.h"
 #include "sql/evaluator/evaluator.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/write_queue.h"
 #include "sql/table/referenced_keys.h"
-#include "types/default_format_scope.h"
 
 namespace quorate::executor {
 namespace {
@@ -25,7 +25,7 @@ Result<Row> compute_row(Frame& frame, const TableSchema& table, const plan::NewR
       });
   TRY(evaluate_assignments(frame, {new_row.assignments.begin(), generated}));
   if (generated != new_row.assignments.end()) {
-    const DefaultFormatScope default_formats(frame.context->evaluation);
+    const DefaultFormatScope default_formats(*frame.context);
     TRY(evaluate_assignments(frame, {generated, new_row.assignments.end()}));
   }
   const Row row = get_row_slots(frame, table, new_row.first_slot);

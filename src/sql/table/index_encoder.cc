@@ -6,9 +6,9 @@
 #include <utility>
 
 #include "sql/binder/index_time_zones.h"
+#include "sql/catalog/default_format_scope.h"
 #include "sql/evaluator/row_expression.h"
 #include "sql/table/index_key.h"
-#include "types/default_format_scope.h"
 #include "types/wire_format.h"
 
 namespace quorate {
@@ -46,7 +46,7 @@ Result<void> IndexEncoder::bind_expressions(StatementContext& context) {
 
 Result<bool> IndexEncoder::compute_values(StatementContext& context, std::span<const Value> row,
                                           std::vector<Value>& values) {
-  const DefaultFormatScope default_formats(context.evaluation);
+  const DefaultFormatScope default_formats(context);
   if (has_expressions_ && !expressions_) TRY(bind_expressions(context));
   if (expressions_ && expressions_->predicate) {
     const Value is_included = TRY(expressions_->predicate->evaluate(context, row));

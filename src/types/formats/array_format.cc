@@ -103,17 +103,17 @@ void append_element_text(std::string_view text, std::string& output) {
 
 }  // namespace
 
-Result<Value> parse_array(TypeId type, std::string_view text, const EvaluationContext& context) {
+Result<Value> parse_array(Type type, std::string_view text, const EvaluationContext& context) {
   const std::vector<ElementText> texts =
-      TRY(is_vector_type(type) ? split_vector_literal(text) : split_array_literal(text));
+      TRY(is_vector_type(type.id) ? split_vector_literal(text) : split_array_literal(text));
   std::vector<Value> elements;
   elements.reserve(texts.size());
   std::size_t byte_count = 0;
   for (const ElementText& element : texts) {
     yield_if_slice_expired();
-    elements.push_back(element.is_null
-                           ? Value()
-                           : TRY(parse_text({get_element_type(type)}, element.text, context)));
+    elements.push_back(element.is_null ? Value()
+                                       : TRY(parse_text({get_element_type(type.id), type.typmod},
+                                                        element.text, context)));
     byte_count += std::min(element.text.size(), elements.back().get_heap_size());
     TRY(check_value_size(byte_count));
   }

@@ -13,7 +13,8 @@
 
 namespace quorate {
 
-Result<Value> parse_array(TypeId type, std::string_view text, const EvaluationContext& context);
+// Parses each element with type.typmod.
+Result<Value> parse_array(Type type, std::string_view text, const EvaluationContext& context);
 Result<void> append_array(TypeId type, const Value& array, const EvaluationContext& context,
                           std::string& output);
 

@@ -18,6 +18,32 @@ TEST_F(StoredDefinitionTest, GeneratedColumnsIgnoreIntervalStyle) {
               has_responses("1 day|1 day|P1D"));
 }
 
+TEST_F(StoredDefinitionTest, StoredTypeNamesIgnoreSearchPath) {
+  session_.run_statements(
+      "CREATE TYPE stage AS ENUM ();"
+      "CREATE TABLE fields (kind regtype, label text GENERATED ALWAYS AS (kind::text) STORED);"
+      "CREATE UNIQUE INDEX ON fields ((kind::text));"
+      "INSERT INTO fields VALUES ('stage'); SET search_path = ''");
+  const std::string insert = "INSERT INTO public.fields VALUES ('public.stage') RETURNING label";
+
+  EXPECT_THAT(session_.execute_query(insert), has_responses("ERROR 23505"));
+  session_.run_statements("DELETE FROM public.fields");
+  EXPECT_THAT(session_.execute_query(insert), has_responses("stage", "INSERT 0 1"));
+}
+
+TEST_F(StoredDefinitionTest, IndexOnTypeNamesFollowsARename) {
+  session_.run_statements(
+      "CREATE TYPE stage AS ENUM (); CREATE TABLE fields (kind regtype);"
+      "CREATE UNIQUE INDEX ON fields ((kind::text)); INSERT INTO fields VALUES ('stage')");
+
+  session_.run_statements("ALTER TYPE stage RENAME TO phase; CREATE TYPE stage AS ENUM ()");
+
+  EXPECT_THAT(session_.execute_query("INSERT INTO fields VALUES ('phase')"),
+              has_responses("ERROR 23505"));
+  EXPECT_THAT(session_.execute_query("INSERT INTO fields VALUES ('stage')"),
+              has_responses("INSERT 0 1"));
+}
+
 TEST_F(StoredDefinitionTest, ReleasedViewFollowsARenamedType) {
   session_.run_statements(
       "CREATE TYPE stage AS ENUM (); CREATE VIEW kinds AS SELECT NULL::regtype[] AS types");

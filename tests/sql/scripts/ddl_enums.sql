@@ -86,3 +86,17 @@ DROP TYPE column_kind;
 
 ALTER TYPE column_kind RENAME TO other_kind;
 TABLE column_kinds;
+
+-- A stored literal with the name of an array type keeps its meaning when a type takes that name.
+CREATE TYPE mood AS ENUM ('calm');
+CREATE TYPE tone AS ENUM ('low');
+CREATE TABLE array_kinds (kind regtype DEFAULT '_mood' CHECK (kind <> '_tone'::regtype), kinds regtype[] DEFAULT '{_tone}');
+CREATE VIEW array_names AS SELECT '_mood'::regtype::text AS name, 'low'::tone::text AS label, '_tone'::regtype::text;
+CREATE TYPE _mood AS ENUM ('other');
+ALTER TYPE other_kind RENAME TO _tone;
+INSERT INTO array_kinds DEFAULT VALUES RETURNING kind::text, kinds::text;
+INSERT INTO array_kinds VALUES ('_tone');
+TABLE array_names;
+
+-- errors
+INSERT INTO array_kinds VALUES ('tone[]');

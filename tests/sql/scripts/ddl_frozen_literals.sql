@@ -29,3 +29,14 @@ TABLE rate_json;
 CREATE VIEW unaliased AS SELECT regclass::text FROM (SELECT '{plain,NULL}'::regclass[]) t;
 ALTER TABLE plain RENAME TO renamed;
 TABLE unaliased;
+
+-- The fields of an interval type take part in reading the elements of a constructor, but not of a literal.
+SELECT ARRAY['5', '1:2']::interval minute[], ARRAY['1:2']::interval minute to second[], ARRAY['5'::text]::interval day[],
+       '{5}'::interval minute[], ARRAY['5']::interval year[] || '{1 day}', ARRAY['abc', NULL]::varchar(2)[], ARRAY[]::char(2)[];
+CREATE TABLE waits (delays interval minute[] DEFAULT ARRAY['5']::interval minute[] CHECK (delays <> ARRAY['6']::interval hour[]));
+CREATE VIEW usual_waits AS SELECT ARRAY['5']::interval day[] AS delays;
+INSERT INTO waits VALUES (DEFAULT), (ARRAY['7']::interval minute[]) RETURNING *;
+TABLE usual_waits;
+
+-- errors
+INSERT INTO waits VALUES ('{6:00}');

@@ -2,22 +2,24 @@
 
 #include <utility>
 
-#include "types/evaluation_context.h"
+#include "sql/catalog/statement_context.h"
 
 namespace quorate {
 
-// Makes casts to text ignore IntervalStyle for as long as it lives. Index
+// Makes casts to and from text ignore IntervalStyle and search_path for as long as it lives. Index
 // keys and generated columns must not vary by session.
 class DefaultFormatScope {
  public:
-  explicit DefaultFormatScope(EvaluationContext& context)
-      : context_(context),
-        interval_style_(std::exchange(context.interval_style, IntervalStyle::kPostgres)) {}
+  explicit DefaultFormatScope(StatementContext& context)
+      : search_path_scope_(context),
+        context_(context.evaluation),
+        interval_style_(std::exchange(context_.interval_style, IntervalStyle::kPostgres)) {}
   DefaultFormatScope(const DefaultFormatScope&) = delete;
   DefaultFormatScope& operator=(const DefaultFormatScope&) = delete;
   ~DefaultFormatScope() { context_.interval_style = interval_style_; }
 
  private:
+  StoredSqlScope search_path_scope_;
   EvaluationContext& context_;
   IntervalStyle interval_style_;
 };
