@@ -17,6 +17,7 @@ from statistics import median
 
 from comparisons import COMPARISONS, Case
 from load_generator import LoadGenerator, Run
+from rate_search import TARGET_P99_MS, find_highest_rate
 from servers import (POSTGRESQL_PROGRAMS, PostgresqlOptions, Server, run_process, start_postgresql,
                      start_quorate, wait_for_standbys)
 
@@ -33,7 +34,6 @@ FILL_FACTORS = {"shipments": 90, "accounts": 80, "parcels": 80, "stock": 90, "cu
                 "district": 10, "warehouse": 10}
 # Both the warm-up and the measured interval of a run that tries a client count.
 SELECTION_SECONDS = 2
-TARGET_P99_MS = 25
 
 
 def describe_settling_time(run: Run) -> str:
@@ -48,6 +48,11 @@ def describe_settling_time(run: Run) -> str:
 def get_rate(run: Run) -> float:
     """Returns the new orders per second of TPC-C, and otherwise the commits per second."""
     return float(run.report["classes"].get("new_order", run.report)["commits_per_second"])
+
+
+def describe_load(run: Run) -> str:
+    rate = run.report["rate"]
+    return f"({run.report['seconds']} s {f'at {rate:.0f}/s' if rate else 'closed loop'})"
 
 
 def describe_runs(runs: list[Run]) -> str:
@@ -98,13 +103,15 @@ class Measurement:
         self.page_counts: list[str] = []
 
     def select_cases(self, cases: list[Case]) -> list[Case]:
-        return [case for case in cases if re.fullmatch(self.options.cases, case.name)]
+        return [case for case in cases if re.fullmatch(self.options.cases, case.name)
+                and not (self.options.find_rate and "--rate" in case.run_options)]
 
     def load_tables(self, servers: list[Server]) -> LoadGenerator:
         generator = LoadGenerator(self.options.bench, servers)
         size = (f"--warehouses {self.options.warehouses}" if self.comparison.mix == "tpcc"
                 else f"--scale {self.options.scale} --connections 2")
-        generator.run_command(f"load --mix {self.comparison.mix} {size}")
+        generator.run_command(
+            f"load --mix {self.comparison.mix} {size} {self.options.load_options}")
         return generator
 
     @contextmanager
@@ -133,27 +140,36 @@ class Measurement:
                 generator.run_command("check")
 
     def measure_case(self, label: str, generator: LoadGenerator, case: Case) -> None:
-        def measure_run(client_count: int, warmup_seconds: int, seconds: int) -> Run:
-            return generator.measure_run(
+        def measure_run(client_count: int, rate: float, warmup_seconds: int, seconds: int) -> Run:
+            run = generator.measure_run(
                 f"--mix {self.comparison.mix} --clients {client_count} --no-idempotency-keys "
-                f"--timeout-ms 60000 {self.comparison.run_options} {case.run_options}",
+                f"--timeout-ms 60000 {self.comparison.run_options} {case.run_options} "
+                f"{self.options.run_options} {f'--rate {rate:.0f}' if rate else ''}",
                 warmup_seconds, seconds,
                 lambda: {"servers": sum(server.read_cpu_seconds() for server in generator.servers)},
                 case.writer_offset)
+            conflicts = run.report["conflict_percent"]
+            print(self.name, label, case.name, describe_load(run), describe_runs([run]),
+                  *(f"[{percent}% {cause}]" for cause, percent in conflicts.items()), flush=True)
+            return run
 
-        def try_client_count(client_count: int) -> float:
-            run = measure_run(client_count, SELECTION_SECONDS, SELECTION_SECONDS)
-            print(self.name, label, case.name, "(selection)", describe_runs([run]), flush=True)
-            return get_rate(run)
+        def measure_short_run(client_count: int, rate: float = 0) -> Run:
+            return measure_run(client_count, rate, SELECTION_SECONDS, SELECTION_SECONDS)
+
+        def measure_full_run(client_count: int, rate: float = 0) -> Run:
+            return measure_run(client_count, rate, self.options.warmup,
+                               self.options.seconds or case.seconds)
 
         runs = self.runs[f"{label} {case.name}"]
-        counts = (runs[0].report["clients"],) if runs else case.client_counts
-        run = measure_run(max(counts, key=try_client_count) if len(counts) > 1 else counts[0],
-                          self.options.warmup, self.options.seconds or case.seconds)
-        runs.append(run)
-        conflicts = run.report["conflict_percent"]
-        print(self.name, label, case.name, describe_runs([run]),
-              *(f"[{percent}% {cause}]" for cause, percent in conflicts.items()), flush=True)
+        counts = ((runs[0].report["clients"],) if runs
+                  else tuple(self.options.clients or case.client_counts))
+        if self.options.find_rate:
+            runs.append(find_highest_rate(counts, measure_short_run, measure_full_run))
+        elif len(counts) > 1:
+            runs.append(measure_full_run(
+                max(counts, key=lambda count: get_rate(measure_short_run(count)))))
+        else:
+            runs.append(measure_full_run(counts[0]))
 
     def compare_page_counts(self, label: str, binary: Path, server: Server) -> None:
         backup = server.directory / "backup"
@@ -166,7 +182,8 @@ class Measurement:
     def measure_quorate(self, label: str, binary: Path) -> None:
         zone_rtt_ms = max(self.options.zone_rtt_ms, self.comparison.min_zone_rtt_ms)
         with start_quorate(binary, self.options.base_port, f"--zone-rtt-ms={zone_rtt_ms}",
-                           *self.comparison.cluster_options.split()) as server:
+                           *self.comparison.cluster_options.split(),
+                           *self.options.cluster_options.split()) as server:
             generator = self.load_tables([server])
             for case in self.select_cases(self.comparison.quorate_cases):
                 self.measure_case(label, generator, case)
@@ -207,11 +224,18 @@ def parse_arguments() -> argparse.Namespace:
     add_argument("--postgresql-programs", type=Path, default=POSTGRESQL_PROGRAMS,
                  help="the directory of initdb and pg_ctl")
     add_argument("--cases", default=".*", help="a regular expression for whole case names")
+    add_argument("--find-rate", action="store_true",
+                 help=f"replaces each closed loop by the highest rate at a p99 of {TARGET_P99_MS} "
+                      "ms, and skips the cases that have a fixed rate")
+    add_argument("--clients", type=int, nargs="+", help="replaces the client counts of each case")
+    add_argument("--load-options", default="", help="further options of `bench load`")
+    add_argument("--run-options", default="", help="further options of `bench run`")
+    add_argument("--cluster-options", default="", help="further options of `cluster start`")
     add_argument("--zone-rtt-ms", type=float, default=0, help="the round trip between zones")
     add_argument("--rounds", type=int, default=3, help="runs of each case")
     add_argument("--seconds", type=int, help="replaces the measured interval of each case")
     add_argument("--warmup", type=int, default=3, help="seconds before the measured interval")
-    add_argument("--scale", type=int, default=50, help="of the freight tables")
+    add_argument("--scale", type=int, default=50, help="of every mix except TPC-C")
     add_argument("--warehouses", type=int, default=48, help="of TPC-C")
     add_argument("--wal-mb", type=int, default=4096, help="the WAL size of each PostgreSQL node")
     add_argument("--base-port", type=int, default=7000, help="the first of 300 free ports")

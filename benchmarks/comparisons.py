@@ -7,6 +7,7 @@ HOT_ONE_SHOT = "--one-shot-classes hub_transfer,inspect"
 # A sixth of the application mix only reads, so this schedules 40,000 commits per second.
 APPLICATION_RATE = "--rate 48000"
 PAUSED = "--commit-pause-ms 5 --routing single"
+UNLIMITED_TRIES = "--max-tries 1000000"
 POSTGRESQL_CLIENT_COUNTS = (48, 96, 192, 384)
 
 
@@ -54,8 +55,15 @@ def define_degraded_comparison(fault_options: str) -> Comparison:
 BATCH_CASES = [Case("1", client_counts=(1,)), Case("12", "--routing single", (12,))]
 ONE_CLIENT = Case("one-client", client_counts=(1,))
 PAUSED_CASE = Case("paused", PAUSED, (12,))
+HOT_ROWS_CASE = Case("2k", "--rate 2000")
 
 COMPARISONS = {
+    **{mix: Comparison(mix, [Case("default")], [define_best_case("default")], UNLIMITED_TRIES)
+       for mix in ("services", "services-serial", "services-uuid")},
+    "hot-rows": Comparison("hot-rows", [HOT_ROWS_CASE],
+                           [Case("2k", "--rate 2000", (96,))], UNLIMITED_TRIES),
+    "hot-rows-cache-lag": Comparison("hot-rows", [HOT_ROWS_CASE], [], UNLIMITED_TRIES,
+                                     cluster_options="--cache-lag-ms 50"),
     "application-replay": Comparison("application", define_application_cases(REPLAY),
                                      [define_best_case("closed")]),
     "application": Comparison("application", define_application_cases(HOT_ONE_SHOT),
@@ -72,7 +80,7 @@ COMPARISONS = {
                        [define_best_case(level, f"--isolation {level}")
                         for level in ("repeatable-read", "read-committed")],
                        # A transaction has about 30 round trips, which keeps the client busy.
-                       "--max-tries 1000000 --threads 16"),
+                       f"{UNLIMITED_TRIES} --threads 16"),
     "pages": Comparison("application",
                         [Case("ten-minutes", f"{REPLAY} {APPLICATION_RATE}", seconds=600)],
                         counts_pages=True),

@@ -47,6 +47,14 @@ TEST_F(WorkloadTest, ApplicationMixesKeepTheInvariants) {
   EXPECT_TRUE(run_bench({"check"}));
 }
 
+TEST_F(WorkloadTest, ServicesAndHotRowsKeepTheInvariants) {
+  ASSERT_TRUE(run_bench(
+      {"load", "--scale", "1", "--regions", "2", "--mix", "services", "--with", "hot-rows"}));
+  ASSERT_TRUE(run_briefly({"--mix", "services", "--weight", "read_last_order=10"}));
+  ASSERT_TRUE(run_briefly({"--mix", "hot-rows"}));
+  EXPECT_TRUE(run_bench({"check"}));
+}
+
 TEST_F(WorkloadTest, TpccKeepsItsConsistencyConditions) {
   ASSERT_TRUE(run_bench({"load", "--mix", "tpcc", "--warehouses", "1"}));
   for (const char* option : {"--isolation=repeatable-read", "--isolation=read-committed",

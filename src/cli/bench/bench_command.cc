@@ -144,7 +144,8 @@ void add_load_shape_options(CLI::App& command, RunOptions& options) {
   command.add_option("--region-skew", options.region_skew, "Zipf exponent of clients per region")
       ->check(CLI::Range(0.0, 10.0));
   add_choice_option(command, "--routing", options.routing,
-                    {{"regional", Routing::kRegional},
+                    {{"default", std::nullopt},
+                     {"regional", Routing::kRegional},
                      {"random", Routing::kRandom},
                      {"single", Routing::kSingle}},
                     "The writer of each client");
@@ -209,6 +210,19 @@ void add_transaction_options(CLI::App& command, BenchArguments& arguments) {
       "Add no key to classes that lack one; their unknown outcomes stay unresolved");
 }
 
+void add_services_options(CLI::App& command, RunOptions& options) {
+  command
+      .add_option("--application-pause-ms", options.application_pause_ms,
+                  "services: pause of each transaction block between its reads and its writes")
+      ->check(CLI::Range(0.0, 1e6));
+  command.add_option("--customer-skew", options.customer_skew, "services: Zipf exponent")
+      ->check(CLI::Range(0.0, 0.99));
+  command
+      .add_option("--named-percent", options.named_statement_percent,
+                  "services: share of the clients that use named statements")
+      ->check(CLI::Range(0.0, 100.0));
+}
+
 void add_demo_command(CLI::App& application, const std::shared_ptr<BenchArguments>& arguments) {
   CLI::App& demo = *application.add_subcommand(
       "demo", "Run the freight workload on a temporary cluster, kill a writer and check the data");
@@ -241,6 +255,7 @@ void quorate::add_bench_commands(CLI::App& application) {
   CLI::App& run = add_target_command(command, "run", "Run transactions", *arguments);
   bench::add_load_shape_options(run, arguments->run);
   add_transaction_options(run, *arguments);
+  bench::add_services_options(run, arguments->run);
   set_action(run, [arguments] { return bench::execute_run(*arguments); });
 
   CLI::App& check = add_target_command(command, "check", "Check every invariant", *arguments);

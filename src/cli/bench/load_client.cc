@@ -55,6 +55,9 @@ LoadClient::LoadClient(RunContext& context, const PlannedClient& client, FiberWa
   std::vector<int> weights;
   std::ranges::transform(context.plan.classes, std::back_inserter(weights), &PlannedClass::weight);
   class_distribution_ = {weights.begin(), weights.end()};
+  if (std::bernoulli_distribution(context.plan.options.named_statement_percent / 100)(random_)) {
+    statement_naming_ = client::StatementNaming::kNamed;
+  }
 }
 
 Result<void> LoadClient::open_connections() {
@@ -216,7 +219,7 @@ Result<Completion> LoadClient::execute_block(const PlannedClass& transaction,
 
 Result<Completion> LoadClient::execute_procedure(const Procedure& procedure,
                                                  const Variables& variables) {
-  ProcedureSession session(*connection_);
+  ProcedureSession session(*connection_, statement_naming_, context_.plan.options, waiter_);
   return procedure(session, variables);
 }
 

@@ -61,6 +61,7 @@ class LoadClient {
   std::discrete_distribution<std::size_t> class_distribution_;
   std::size_t region_;
   std::size_t writer_index_;
+  client::StatementNaming statement_naming_ = client::StatementNaming::kUnnamed;
   std::optional<client::Connection> connection_;
   // To the next writer. libpq 15 computes for milliseconds per connection, under a process-wide
   // lock, so without it a failover measures the client (journal/failover.md). Off by default,

@@ -1,19 +1,30 @@
 #pragma once
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
+#include <algorithm>
+#include <array>
 #include <functional>
 #include <string>
 
+#include "cli/bench/fiber_thread.h"
+#include "cli/bench/run_options.h"
 #include "cli/bench/variables.h"
 #include "cli/client/connection.h"
 
 namespace quorate::bench {
 
-// Sends unprepared statements with their values as literals, each in its own round trip.
+// Sends each statement in its own round trip. A format string becomes a simple query.
 class ProcedureSession {
  public:
-  explicit ProcedureSession(client::Connection& connection) : connection_(connection) {}
+  ProcedureSession(client::Connection& connection, client::StatementNaming naming,
+                   const RunOptions& options, FiberWaiter& waiter)
+      : connection_(connection), naming_(naming), options_(options), waiter_(waiter) {}
+
+  [[nodiscard]] const RunOptions& get_options() const { return options_; }
+
+  // Stands for the application's code between two statements.
+  void pause_for_application();
 
   template <typename... Arguments>
   Result<client::Rows> query_rows(fmt::format_string<Arguments...> sql, Arguments&&... arguments) {
@@ -30,16 +41,29 @@ class ProcedureSession {
   }
 
   // Fails unless sql returns or changes expected_row_count rows.
-  Result<client::Rows> execute_on_rows(const std::string& sql, std::int64_t expected_row_count) {
-    client::StatementResult result = TRY(connection_.execute_statement(sql));
-    if (result.row_count == expected_row_count) return std::move(result.rows);
-    return make_error(ErrorCode::kInternalError, "the row count is {}, expected {}: {:.200}",
-                      result.row_count, expected_row_count, sql);
+  Result<client::Rows> execute_on_rows(const std::string& sql, std::int64_t expected_row_count);
+
+  // Binds values to $1, $2, ... of sql, which must return or change exactly one row. Returns the
+  // first column of that row, if any.
+  template <typename... Values>
+  Result<std::string> execute_with_parameters(const char* sql, const Values&... values) {
+    const std::array<std::string, sizeof...(Values)> texts = {fmt::to_string(values)...};
+    std::array<const char*, sizeof...(Values)> parameters{};
+    std::ranges::transform(texts, parameters.begin(), &std::string::c_str);
+    return execute_with_text_parameters(sql, parameters);
   }
 
  private:
+  Result<std::string> execute_with_text_parameters(const char* sql,
+                                                   std::span<const char* const> parameters);
+
   client::Connection& connection_;
+  client::StatementNaming naming_;
+  const RunOptions& options_;
+  FiberWaiter& waiter_;
 };
+
+Result<std::int64_t> parse_integer(const std::string& text);
 
 enum class Completion : std::uint8_t { kCommit, kRollBack };
 

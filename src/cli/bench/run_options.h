@@ -35,11 +35,16 @@ struct RunOptions {
   std::vector<std::string> one_shot_classes;
   // The pause of an interactive transaction before its COMMIT.
   int commit_pause_ms = 0;
-  // As in SQL. Empty keeps the default of the server.
+  // These three apply to the services mixes.
+  double application_pause_ms = 1;
+  double customer_skew = 0.8;
+  double named_statement_percent = 50;
+  // As in SQL. Empty keeps the default of mix.
   std::string isolation_level;
   // Each is "name=value".
   std::vector<std::string> settings;
-  Routing routing = Routing::kRegional;
+  // Replaces the value of mix.
+  std::optional<Routing> routing;
   // Whether each transaction draws its region. A client's writer stays the same.
   bool draws_regions = false;
   // 0 runs no bulk update.

@@ -42,6 +42,8 @@ Mix apply_options(Mix mix, const RunOptions& options) {
   }
   mix.interactive_percent = options.interactive_percent.value_or(mix.interactive_percent);
   mix.region_skew = options.region_skew.value_or(mix.region_skew);
+  mix.routing = options.routing.value_or(mix.routing);
+  if (!options.isolation_level.empty()) mix.isolation_level = options.isolation_level;
   return mix;
 }
 
@@ -90,8 +92,8 @@ PlannedClient plan_client(int client_index, const RunPlan& plan, std::int64_t ru
   const std::int64_t client_number = run_number * (kMaxClientCount + 1) + client_index;
   const auto seed = static_cast<std::uint64_t>(scramble_bits(client_number)) + options.seed;
   std::uint64_t writer_index = 0;
-  if (options.routing == Routing::kRegional) writer_index = region;
-  if (options.routing == Routing::kRandom) writer_index = std::mt19937_64(~seed)();
+  if (plan.mix.routing == Routing::kRegional) writer_index = region;
+  if (plan.mix.routing == Routing::kRandom) writer_index = std::mt19937_64(~seed)();
   return {.constants = {.region_count = plan.region_count,
                         .region_id = region,
                         .client_index = client_index,
@@ -122,9 +124,9 @@ Result<RunPlan> plan_run(const std::vector<std::string>& dsns, const RunOptions&
                   .scale = ledger.scale,
                   .region_count = ledger.region_count};
   plan.classes = TRY(plan_classes(workload, plan));
-  if (!options.isolation_level.empty()) {
+  if (!plan.mix.isolation_level.empty()) {
     plan.set_statements.push_back(
-        TRY(plan_setting("default_transaction_isolation=" + options.isolation_level)));
+        TRY(plan_setting("default_transaction_isolation=" + plan.mix.isolation_level)));
   }
   for (const std::string& setting : options.settings) {
     plan.set_statements.push_back(TRY(plan_setting(setting)));

@@ -82,8 +82,7 @@ std::int64_t VariableGenerator::draw_uniform(std::int64_t minimum, std::int64_t 
 std::int64_t VariableGenerator::draw_skewed(std::int64_t row_count) {
   const double exponent = std::uniform_real_distribution()(random_);
   const double rank = 100 * std::pow(1 + static_cast<double>(row_count) / 100, exponent) - 100.5;
-  // The multiplier is prime, so it permutes the ranks and scatters the busy rows over pages.
-  return std::max<std::int64_t>(static_cast<std::int64_t>(rank), 0) * 2'654'435'761 % row_count;
+  return scatter_rank(std::max<std::int64_t>(static_cast<std::int64_t>(rank), 0), row_count);
 }
 
 void VariableGenerator::draw_transfer() {
@@ -101,6 +100,11 @@ std::int64_t scramble_bits(std::int64_t value) {
   constexpr std::uint64_t kOddMultiplier = 0x9E37'79B9'7F4A'7C15;
   const std::uint64_t product = static_cast<std::uint64_t>(value) * kOddMultiplier;
   return static_cast<std::int64_t>((product ^ (product >> 32U)) * kOddMultiplier);
+}
+
+std::int64_t scatter_rank(std::int64_t rank, std::int64_t row_count) {
+  // The multiplier is prime, so it permutes the ranks.
+  return rank * 2'654'435'761 % row_count;
 }
 
 std::vector<double> compute_zipf_weights(std::int64_t count, double exponent) {

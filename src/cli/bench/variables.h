@@ -77,6 +77,9 @@ class VariableGenerator {
 // A bijection that gives consecutive values unrelated results.
 std::int64_t scramble_bits(std::int64_t value);
 
+// Maps row_count consecutive ranks to different row indexes, so that busy rows are on many pages.
+std::int64_t scatter_rank(std::int64_t rank, std::int64_t row_count);
+
 // Returns rank^-exponent for the ranks 1 to count.
 std::vector<double> compute_zipf_weights(std::int64_t count, double exponent);
 

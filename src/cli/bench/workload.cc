@@ -30,10 +30,22 @@ void add_feature(Workload& workload, const Workload& feature) {
 
 }  // namespace
 
+void add_checked_index(Workload& workload, std::string_view table, std::string_view column,
+                       std::string_view minimum) {
+  workload.schema.push_back(fmt::format("CREATE INDEX {0}_by_{1} ON {0} ({1})", table, column));
+  workload.invariants.push_back(
+      {fmt::format("{}_by_{} covers its table", table, column),
+       InvariantScope::kOnce,
+       {fmt::format("SELECT count(*) FROM {} WHERE {} >= {}", table, column, minimum)},
+       {fmt::format("SELECT count(*) FROM {}", table)}});
+}
+
 const std::map<std::string, Workload>& get_features() {
   static const std::map<std::string, Workload> kFeatures = [] {
     std::map<std::string, Workload> features = define_freight_features();
-    features.insert({{"tpcc", define_tpcc()},
+    features.merge(define_services_features());
+    features.insert({{"hot-rows", define_hot_rows()},
+                     {"tpcc", define_tpcc()},
                      {"tpcc-foreign-keys", define_tpcc_foreign_keys()},
                      {"inserts", define_inserts()},
                      {"orm", define_orm()},

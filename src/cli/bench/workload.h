@@ -68,6 +68,11 @@ struct Workload {
   std::vector<std::string> removed_invariants;
 };
 
+// Adds an index on column, and an invariant that counts the rows through it. minimum must be at
+// most every value of column.
+void add_checked_index(Workload& workload, std::string_view table, std::string_view column,
+                       std::string_view minimum);
+
 // A named benchmark: what `load` creates, and the defaults of `run`.
 struct Mix {
   // Maps the names of transaction classes to their relative frequencies.
@@ -76,6 +81,9 @@ struct Mix {
   double interactive_percent = 0;
   // Region r gets clients in proportion to (r + 1)^-region_skew.
   double region_skew = 0;
+  Routing routing = Routing::kRegional;
+  // As in SQL. Empty keeps the default of the server.
+  std::string isolation_level;
 };
 
 // Has no weight in any mix: it runs periodically, on a connection of its own.

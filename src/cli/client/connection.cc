@@ -103,6 +103,30 @@ Result<StatementResult> Connection::execute_statement(const std::string& sql) {
   return statement;
 }
 
+Result<StatementResult> Connection::execute_with_parameters(const char* sql,
+                                                            std::span<const char* const> parameters,
+                                                            StatementNaming naming) {
+  std::string new_name;
+  if (naming == StatementNaming::kUnnamed) {
+    TRY(require_success(PQenterPipelineMode(handle_.get()) == 1 &&
+                        PQsendQueryParams(handle_.get(), sql, static_cast<int>(parameters.size()),
+                                          nullptr, parameters.data(), nullptr, nullptr, 0) == 1));
+  } else if (const auto entry = statement_names_.find(sql); entry != statement_names_.end()) {
+    TRY(enqueue_execute(entry->second, parameters));
+  } else {
+    new_name = fmt::format("statement_{}", statement_names_.size());
+    TRY(enqueue_prepare(new_name, sql));
+    TRY(enqueue_execute(new_name, parameters));
+  }
+  StatementResult statement;
+  TRY(run_pipeline([&](PGresult& result) {
+    // The first result confirms the Parse, which stays in effect if the execution fails.
+    if (!new_name.empty()) statement_names_.emplace(sql, std::exchange(new_name, {}));
+    statement = {read_rows(result), get_row_count(result)};
+  }));
+  return statement;
+}
+
 Result<void> Connection::copy_from(const std::string& sql, std::string_view data) {
   TRY(start_copy(sql, PGRES_COPY_IN));
   constexpr std::size_t kMessageBytes = std::size_t{64} * 1024;

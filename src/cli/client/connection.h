@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <libpq-fe.h>
 
 #include <chrono>
@@ -24,6 +25,9 @@ struct StatementResult {
   // The number of rows returned or changed.
   std::int64_t row_count = 0;
 };
+
+// A named statement is parsed at its first execution on a connection, and an unnamed one each time.
+enum class StatementNaming : std::uint8_t { kNamed, kUnnamed };
 
 // Returns the row count in the command tag of result, or -1 if it has none.
 std::int64_t get_row_count(PGresult& result);
@@ -50,6 +54,11 @@ class Connection {
 
   // Sends sql, which must be one statement, as a simple query.
   Result<StatementResult> execute_statement(const std::string& sql);
+
+  // Sends sql, which must be one statement, and its parameters in one round trip.
+  Result<StatementResult> execute_with_parameters(const char* sql,
+                                                  std::span<const char* const> parameters,
+                                                  StatementNaming naming);
 
   // Runs sql, a COPY FROM STDIN statement, with data as its input.
   Result<void> copy_from(const std::string& sql, std::string_view data);
@@ -90,6 +99,8 @@ class Connection {
   Clock::duration timeout_;
   Clock::time_point deadline_;
   SocketWaiter* waiter_;
+  // The names of the statements that execute_with_parameters has prepared, by their text.
+  absl::flat_hash_map<std::string, std::string> statement_names_;
 };
 
 // Formats error as "SQLSTATE: message".

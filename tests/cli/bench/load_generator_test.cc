@@ -172,6 +172,47 @@ TEST_F(LoadGeneratorTest, DisjointWritesHaveNoRowConflicts) {
        {"DELETE FROM sales WHERE line_number = 7", "every batch is complete"}});
 }
 
+class ServicesTest : public LoadGeneratorTest, public testing::WithParamInterface<const char*> {};
+
+TEST_P(ServicesTest, KeepsItsInvariantsAndTheCheckerDetectsEachAnomaly) {
+  ledger_ =
+      load_database(dsns_, {.scale = 1,
+                            .region_count = 2,
+                            .features = {GetParam(), "more-indexes", "no-created-at-indexes"}})
+          .value();
+  const RunOptions options = {.client_count = 8,
+                              .seconds = 1,
+                              .mix = GetParam(),
+                              .weights = {{"redeem_promotion", 20}, {"read_last_order", 10}}};
+  // A slow machine needs several runs before every class has committed.
+  do {
+    ASSERT_TRUE(is_success(check_run_statistics(run_clients(options))));
+  } while (testing::Value(ledger_.acknowledged_counts, Contains(testing::Pair(testing::_, 0))));
+  expect_detection({
+      {"UPDATE customers SET balance_cents = 0", "balances equal"},
+      {"UPDATE customers SET order_count = order_count + 1", "order counts equal"},
+      {"UPDATE customers SET login_count = 2 * login_count", "record_login transactions"},
+      {"UPDATE orders SET version = version + 1", "versions equal"},
+      {"UPDATE promotions SET redemption_count = 0", "redemption counts equal"},
+      {"DELETE FROM order_items", "totals equal"},
+      {"DELETE FROM payments", "0 record_payment transactions"},
+      {"DELETE FROM order_events", "0 advance_order transactions"},
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(KeyTypes, ServicesTest,
+                         testing::Values("services", "services-serial", "services-uuid"));
+
+TEST_F(LoadGeneratorTest, HotRowsKeepTheirInvariantsAndTheCheckerDetectsEachAnomaly) {
+  load_features({"hot-rows"});
+  ASSERT_TRUE(is_success(
+      check_run_statistics(run_clients({.client_count = 4, .seconds = 1, .mix = "hot-rows"}))));
+  expect_detection({{"UPDATE stock_levels SET quantity = quantity + 1", "total quantity"},
+                    {"UPDATE sales_totals SET sale_count = sale_count + 1", "add_to_total"},
+                    {"UPDATE number_series SET last_number = last_number + 1", "skip_number"},
+                    {"INSERT INTO documents VALUES (0, 0, 0)", "issue_number"}});
+}
+
 TEST_F(LoadGeneratorTest, QueueConsumersTakeEachRowOnce) {
   ledger_ = load_database(dsns_, {.scale = 1, .features = {"queue"}}).value();
   RunOptions options = {.client_count = 4, .seconds = 1, .mix = "queue"};

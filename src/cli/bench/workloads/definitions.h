@@ -10,6 +10,9 @@ namespace quorate::bench {
 Workload define_freight();
 std::map<std::string, Workload> define_freight_features();
 
+std::map<std::string, Workload> define_services_features();
+Workload define_hot_rows();
+
 Workload define_tpcc();
 Workload define_tpcc_foreign_keys();
 

@@ -11,27 +11,15 @@ using enum InvariantScope;
 
 constexpr std::int64_t kBatchRowCount = 1'000;
 
-// Adds an index on column, and an invariant that counts the rows through it. minimum must be at
-// most every value of column.
-void add_index(Workload& workload, std::string_view table, std::string_view column,
-               std::string_view minimum) {
-  workload.schema.push_back(fmt::format("CREATE INDEX {0}_by_{1} ON {0} ({1})", table, column));
-  workload.invariants.push_back(
-      {fmt::format("{}_by_{} covers its table", table, column),
-       kOnce,
-       {fmt::format("SELECT count(*) FROM {} WHERE {} >= {}", table, column, minimum)},
-       {fmt::format("SELECT count(*) FROM {}", table)}});
-}
-
 void add_insert_class(Workload& workload, const std::string& name, std::string_view key_column) {
   const std::string table = name + "_readings";
   workload.schema.push_back(fmt::format(R"(CREATE TABLE {} (
       {} token bigint NOT NULL UNIQUE, sensor_id integer NOT NULL REFERENCES sensors,
       status integer NOT NULL, amount integer NOT NULL, created_at timestamptz NOT NULL))",
                                         table, key_column));
-  add_index(workload, table, "sensor_id", "0");
-  add_index(workload, table, "status", "0");
-  add_index(workload, table, "created_at", "'2000-01-01'");
+  add_checked_index(workload, table, "sensor_id", "0");
+  add_checked_index(workload, table, "status", "0");
+  add_checked_index(workload, table, "created_at", "'2000-01-01'");
   workload.classes[name] = {.statements = {fmt::format(
                                 R"(INSERT INTO {} (token, sensor_id, status, amount, created_at)
              VALUES (:tracking_code, :depot_id, :status, :amount_cents, CURRENT_TIMESTAMP))",
@@ -118,9 +106,9 @@ Workload define_orm() {
                       kOnce,
                       {"SELECT id, scan_count FROM parcels"},
                       {"SELECT parcel_id, count(*) FROM parcel_scans GROUP BY parcel_id"}}}};
-  add_index(workload, "parcels", "status", "0");
-  add_index(workload, "parcel_scans", "parcel_id", "0");
-  add_index(workload, "parcel_scans", "scanned_at", "'2000-01-01'");
+  add_checked_index(workload, "parcels", "status", "0");
+  add_checked_index(workload, "parcel_scans", "parcel_id", "0");
+  add_checked_index(workload, "parcel_scans", "scanned_at", "'2000-01-01'");
   return workload;
 }
 
@@ -144,9 +132,9 @@ Workload define_batch_load() {
            kOnce,
            {"SELECT batch_id, count(*) FROM sales GROUP BY batch_id"},
            {fmt::format("SELECT batch_id, {} FROM sales WHERE line_number = 0", kBatchRowCount)}}}};
-  add_index(workload, "sales", "product_id", "0");
-  add_index(workload, "sales", "store_id", "0");
-  add_index(workload, "sales", "sold_at", "'2000-01-01'");
+  add_checked_index(workload, "sales", "product_id", "0");
+  add_checked_index(workload, "sales", "store_id", "0");
+  add_checked_index(workload, "sales", "sold_at", "'2000-01-01'");
   return workload;
 }
 

@@ -24,12 +24,31 @@ Mix define_application_mix() {
   return mix;
 }
 
+Mix define_services_mix(const std::string& feature) {
+  return {.weights = {{"place_order", 35},
+                      {"record_payment", 27},
+                      {"advance_order", 25},
+                      {"redeem_promotion", 3},
+                      {"record_login", 5},
+                      {"register_customer", 5}},
+          .features = {feature},
+          .routing = Routing::kRandom,
+          .isolation_level = "read committed"};
+}
+
 }  // namespace
 
 const std::map<std::string, Mix>& get_mixes() {
   static const std::map<std::string, Mix> kMixes = {
       {"freight", define_freight_mix()},
       {"application", define_application_mix()},
+      {"services", define_services_mix("services")},
+      {"services-serial", define_services_mix("services-serial")},
+      {"services-uuid", define_services_mix("services-uuid")},
+      {"hot-rows",
+       {.weights =
+            {{"move_stock", 40}, {"add_to_total", 30}, {"skip_number", 20}, {"issue_number", 10}},
+        .features = {"hot-rows"}}},
       {"regional", {.weights = {{"scan", 65}, {"book", 25}}}},
       {"hot", {.weights = {{"hot", 1}}}},
       {"counters", {.weights = {{"counters", 1}}}},

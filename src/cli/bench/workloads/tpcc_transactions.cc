@@ -2,8 +2,6 @@
 // profiles. A row whose new value the client computes is read FOR UPDATE, so they are correct at
 // READ COMMITTED too.
 
-#include <absl/strings/numbers.h>
-
 #include <algorithm>
 
 #include "cli/bench/workloads/tpcc.h"
@@ -13,12 +11,6 @@ namespace {
 
 using client::Row;
 using client::Rows;
-
-Result<std::int64_t> parse_integer(const std::string& text) {
-  std::int64_t value = 0;
-  if (absl::SimpleAtoi(text, &value)) return value;
-  return make_error(ErrorCode::kInvalidTextRepresentation, "expected an integer, got \"{}\"", text);
-}
 
 // Returns another warehouse with a probability of remote_percent, if there is one.
 std::int64_t draw_warehouse_id(RandomValues& random, const Variables& variables,
