@@ -10,6 +10,7 @@
 
 #include "cli/backup/backup_file.h"
 #include "page/redo.h"
+#include "sql/catalog/catalog_codec.h"
 #include "sql/catalog/catalog_store.h"
 #include "sql/context/outcome_log.h"
 #include "sql/table/row_format.h"
@@ -44,6 +45,16 @@ class ReleasedEncodingTest : public testing::Test {
   template <typename T>
   void expect_encoding(const std::string& name, const T& value) {
     expect_bytes(name, encode(value));
+  }
+
+  // This build writes catalog objects in another format, and reads both.
+  void expect_catalog_object(const std::string& name, const CatalogObject& expected) {
+    for (const std::string& bytes :
+         {absl::HexStringToBytes(released_hex_[name]), encode_catalog_object(expected)}) {
+      const Result<CatalogObject> object = decode_catalog_object(bytes);
+      ASSERT_TRUE(object) << name;
+      EXPECT_EQ(encode(*object), encode(expected)) << name;
+    }
   }
 
  private:
@@ -144,23 +155,23 @@ TEST_F(ReleasedEncodingTest, TablesAndViews) {
                                .on_delete = ReferentialAction::kCascade,
                                .on_update = ReferentialAction::kSetDefault,
                                .timing = ConstraintTiming::kInitiallyDeferred};
-  expect_encoding<CatalogObject>("TableSchema",
-                                 TableSchema{.id = 16384,
-                                             .name = "table",
-                                             .columns = {column},
-                                             .indexes = {index},
-                                             .checks = {{.id = 16386, .name = "c", .sql = "check"}},
-                                             .foreign_keys = {foreign_key},
-                                             .overflow_tree = TreeId{10},
-                                             .next_column_id = 11,
-                                             .comment = "comment"});
-  expect_encoding<CatalogObject>("ViewSchema", ViewSchema{.id = 16388,
-                                                          .name = "view",
-                                                          .sql = "query",
-                                                          .columns = {column},
-                                                          .dependencies = {16384},
-                                                          .column_id_limits = {4},
-                                                          .comment = "comment"});
+  expect_catalog_object("TableSchema",
+                        TableSchema{.id = 16384,
+                                    .name = "table",
+                                    .columns = {column},
+                                    .indexes = {index},
+                                    .checks = {{.id = 16386, .name = "c", .sql = "check"}},
+                                    .foreign_keys = {foreign_key},
+                                    .overflow_tree = TreeId{10},
+                                    .next_column_id = 11,
+                                    .comment = "comment"});
+  expect_catalog_object("ViewSchema", ViewSchema{.id = 16388,
+                                                 .name = "view",
+                                                 .sql = "query",
+                                                 .columns = {column},
+                                                 .dependencies = {16384},
+                                                 .column_id_limits = {4},
+                                                 .comment = "comment"});
   expect_encoding("IndexKind", std::array{IndexKind::kRowId, IndexKind::kPrimaryKey,
                                           IndexKind::kUniqueConstraint, IndexKind::kUnique});
   expect_encoding("ReferentialAction",
@@ -171,32 +182,32 @@ TEST_F(ReleasedEncodingTest, TablesAndViews) {
 TEST_F(ReleasedEncodingTest, OtherCatalogObjects) {
   expect_encoding("CatalogHeader",
                   CatalogHeader{.format_version = 4, .change_count = 5, .next_object_id = 16400});
-  expect_encoding<CatalogObject>("SequenceSchema", SequenceSchema{.id = 16389,
-                                                                  .name = "sequence",
-                                                                  .type = {.id = TypeId::kInt4},
-                                                                  .start = 2,
-                                                                  .increment = -3,
-                                                                  .minimum = -4,
-                                                                  .maximum = 5,
-                                                                  .is_cyclic = true,
-                                                                  .counter_key = "counter",
-                                                                  .initial_value = 6,
-                                                                  .owner_table_id = 7,
-                                                                  .owner_column_id = 8,
-                                                                  .comment = "comment"});
+  expect_catalog_object("SequenceSchema", SequenceSchema{.id = 16389,
+                                                         .name = "sequence",
+                                                         .type = {.id = TypeId::kInt4},
+                                                         .start = 2,
+                                                         .increment = -3,
+                                                         .minimum = -4,
+                                                         .maximum = 5,
+                                                         .is_cyclic = true,
+                                                         .counter_key = "counter",
+                                                         .initial_value = 6,
+                                                         .owner_table_id = 7,
+                                                         .owner_column_id = 8,
+                                                         .comment = "comment"});
   using enum Privilege;
   expect_encoding("Privilege", std::array{kInsert, kSelect, kUpdate, kDelete, kTruncate, kUsage});
-  expect_encoding<CatalogObject>(
-      "RoleSchema", RoleSchema{.id = 16390,
-                               .name = "role",
-                               .can_log_in = true,
-                               .verifier = ScramVerifier{.iteration_count = 4096,
-                                                         .salt = "salt",
-                                                         .stored_key = "stored",
-                                                         .server_key = "server"},
-                               .grants = {{.relation_id = 16384, .privilege = kDelete}}});
-  expect_encoding<CatalogObject>(
-      "EnumSchema", EnumSchema{.id = 16391, .name = "enum", .values = {"first", "second"}});
+  expect_catalog_object("RoleSchema",
+                        RoleSchema{.id = 16390,
+                                   .name = "role",
+                                   .can_log_in = true,
+                                   .verifier = ScramVerifier{.iteration_count = 4096,
+                                                             .salt = "salt",
+                                                             .stored_key = "stored",
+                                                             .server_key = "server"},
+                                   .grants = {{.relation_id = 16384, .privilege = kDelete}}});
+  expect_catalog_object("EnumSchema",
+                        EnumSchema{.id = 16391, .name = "enum", .values = {"first", "second"}});
 }
 
 TEST_F(ReleasedEncodingTest, RowFieldsAndIndexKeys) {

@@ -5,11 +5,14 @@
 #include <string>
 
 #include "base/codec.h"
+#include "sql/catalog/catalog_codec.h"
 #include "sql/catalog/system_trees.h"
 
 namespace quorate {
 namespace {
 
+// That of the first release.
+constexpr std::uint32_t kOldestFormatVersion = 4;
 constexpr std::string_view kHeaderKey;
 constexpr std::size_t kChunkKeyBytes = sizeof(ObjectId) + sizeof(std::uint32_t);
 constexpr std::size_t kChunkBytes = kMaxEntryBytes - kChunkKeyBytes;
@@ -65,15 +68,17 @@ Result<CatalogHeader> read_catalog_header(Transaction& transaction, ReadMode mod
       TRY(transaction.get(kCatalogTree, kHeaderKey, mode));
   if (!encoding) return CatalogHeader{};
   std::uint32_t format_version = 0;
-  if (!Decoder(*encoding).read(format_version) || format_version != kCatalogFormatVersion) {
+  if (!Decoder(*encoding).read(format_version) || format_version < kOldestFormatVersion ||
+      format_version > kCatalogFormatVersion) {
     return make_error(ErrorCode::kDataCorrupted,
-                      "the catalog has format version {}, but this build reads version {}",
-                      format_version, kCatalogFormatVersion);
+                      "the catalog has format version {}, but this build reads versions {} to {}",
+                      format_version, kOldestFormatVersion, kCatalogFormatVersion);
   }
   return decode<CatalogHeader>(*encoding);
 }
 
-Result<void> write_catalog_header(Transaction& transaction, const CatalogHeader& header) {
+Result<void> write_catalog_header(Transaction& transaction, CatalogHeader header) {
+  header.format_version = kCatalogFormatVersion;
   return transaction.put(kCatalogTree, kHeaderKey, encode(header));
 }
 
@@ -92,7 +97,7 @@ Result<Catalog::ObjectMap> read_catalog_objects(Cursor& cursor) {
   while (TRY(cursor.advance())) {
     encoding.append(cursor.get_value());
     if (cursor.get_value().size() == kChunkBytes) continue;
-    objects.push_back(TRY(decode<CatalogObject>(encoding)));
+    objects.push_back(TRY(decode_catalog_object(encoding)));
     encoding.clear();
   }
   return make_object_map(std::move(objects));
@@ -100,8 +105,9 @@ Result<Catalog::ObjectMap> read_catalog_objects(Cursor& cursor) {
 
 Result<void> write_catalog_object(Transaction& transaction, ObjectId id,
                                   const CatalogObject* object) {
-  return write_chunks(transaction, kCatalogTree, id,
-                      object == nullptr ? std::nullopt : std::optional(encode(*object)));
+  return write_chunks(
+      transaction, kCatalogTree, id,
+      object == nullptr ? std::nullopt : std::optional(encode_catalog_object(*object)));
 }
 
 Result<void> record_catalog_change(Transaction& transaction, std::uint64_t change_count,
@@ -126,7 +132,7 @@ Result<std::optional<Catalog::ObjectMap>> read_catalog_changes(Transaction& tran
     const std::string encoding =
         TRY(read_chunks(transaction, kCatalogTree, id, ReadMode::kUntracked));
     if (encoding.empty()) continue;
-    object = std::make_shared<const CatalogObject>(TRY(decode<CatalogObject>(encoding)));
+    object = std::make_shared<const CatalogObject>(TRY(decode_catalog_object(encoding)));
   }
   return objects;
 }
@@ -136,13 +142,14 @@ Result<std::vector<StoredProposal>> read_proposals(Transaction& transaction) {
   const std::string encoding =
       TRY(read_chunks(transaction, kProposalTree, 0, ReadMode::kUntracked));
   if (encoding.empty()) return std::vector<StoredProposal>();
-  return decode<std::vector<StoredProposal>>(encoding);
+  return decode_proposals(encoding);
 }
 
 Result<void> write_proposals(Transaction& transaction,
                              const std::vector<StoredProposal>& proposals) {
-  return write_chunks(transaction, kProposalTree, 0,
-                      proposals.empty() ? std::nullopt : std::optional(encode(proposals)));
+  return write_chunks(
+      transaction, kProposalTree, 0,
+      proposals.empty() ? std::nullopt : std::optional(encode_proposals(proposals)));
 }
 
 Result<ProposalOutcome> read_proposal_outcome(Transaction& transaction, std::string_view id) {

@@ -15,7 +15,7 @@
 namespace quorate {
 
 // Covers the catalog, rows, index entries, sequence counters and transaction outcomes.
-inline constexpr std::uint32_t kCatalogFormatVersion = 4;
+inline constexpr std::uint32_t kCatalogFormatVersion = 5;
 
 // Every schema change writes the header, so concurrent ones conflict.
 struct CatalogHeader {
@@ -27,7 +27,8 @@ struct CatalogHeader {
 
 Result<CatalogHeader> read_catalog_header(Transaction& transaction,
                                           ReadMode mode = ReadMode::kSnapshot);
-Result<void> write_catalog_header(Transaction& transaction, const CatalogHeader& header);
+// Also raises the format version, so that an earlier release refuses the records of this one.
+Result<void> write_catalog_header(Transaction& transaction, CatalogHeader header);
 
 Result<Catalog::ObjectMap> read_catalog_objects(Transaction& transaction);
 // cursor scans get_catalog_object_range() of kCatalogTree forward.
