@@ -16,9 +16,7 @@ A migration saved `nextval(old)` with `CREATE TABLE AS` or `INSERT`, and started
 
 `CREATE TABLE AS` counts as a query. After a schema change, every statement takes the newest value of an existing sequence.
 
-Open: a modifying statement before the first schema change. Checking it at the commit was considered and not built. A
-column default cannot be told from a saved value there, so `INSERT` and then `TRUNCATE ... RESTART IDENTITY` would get `40001`
-without any concurrent transaction.
+A modifying statement before the first schema change stayed open until [every explicit `nextval`](explicit-nextval.md) took the newest value.
 
 ## Cost
 
@@ -26,5 +24,4 @@ One round trip for each inserting statement that follows a schema change in its 
 
 ## Test
 
-`tests/regressions/rotation_repeats_ids_outside_select.py`. `tests/known_issues/rotation_repeats_id_saved_by_insert.py` is
-expected to fail.
+`tests/regressions/rotation_repeats_ids_outside_select.py` and `rotation_repeats_id_saved_by_insert.py`.

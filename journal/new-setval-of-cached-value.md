@@ -24,8 +24,8 @@ conflict too.
 
 PostgreSQL repeats no value across transactions if nobody calls `nextval` between the two statements. A client can
 ensure that with a session-level advisory lock, so a query under one now skips an outdated range too
-(`QueryUnderAnAdvisoryLockSkipsAnOutdatedRange`). Without the lock, the case stays open. So does the needless `40001`
-below. These designs were considered for them, and not built:
+(`QueryUnderAnAdvisoryLockSkipsAnOutdatedRange`). Without the lock, the case stayed open, as did the needless `40001`
+below. These designs were rejected then. [A later rule](explicit-nextval.md) refines the last two, and replaces the lock's case:
 
 | Design | Defect |
 |---|---|

@@ -27,7 +27,8 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         migration.execute(INSERT)  # Leaves a cached range.
         old_ids = set(cluster.open_connection(1).execute(INSERT))
         try:
-            for sql in ("BEGIN", SAVE_START, REPLACE_TABLE, "COMMIT"):
+            for sql in ("BEGIN", "INSERT INTO events DEFAULT VALUES",
+                        SAVE_START.replace("nextval", "currval"), REPLACE_TABLE, "COMMIT"):
                 migration.execute(sql)
             raise RuntimeError("expected 40001 for the outdated value of the block")
         except psycopg.errors.SerializationFailure:

@@ -18,6 +18,18 @@ Result<std::vector<Expression>> bind_assigned_values(const Clause& clause,
   return bind_row_subquery(clause, *std::get<ast::Subquery>(assignment.value.node).query);
 }
 
+// Unlike an explicit nextval, a column default may take its value from an outdated cached range.
+void use_cached_sequence_values(const SystemObjects& objects, Expression& expression) {
+  if (auto* call = std::get_if<plan::SystemCall>(&expression.node);
+      call != nullptr && call->function->name == "nextval") {
+    const auto variants = objects.find_functions("quorate_default_nextval");
+    if (!variants.empty()) call->function = variants.data();
+  }
+  for (Expression& operand : expression.operands) {
+    use_cached_sequence_values(objects, operand);
+  }
+}
+
 }  // namespace
 
 NewRowBuilder::NewRowBuilder(StatementState& state, const TableSchema& table)
@@ -54,7 +66,10 @@ Result<Expression> NewRowBuilder::bind_default(std::size_t column_index) {
   if (column.default_sql.empty()) return plan::make_expression(plan::Constant{}, column.type);
   defaults_.resize(table_.columns.size());
   std::optional<Expression>& value = defaults_[column_index];
-  if (!value) value = TRY(bind_stored_expression(Scope(), column.default_sql, column.type));
+  if (!value) {
+    value = TRY(bind_stored_expression(Scope(), column.default_sql, column.type));
+    use_cached_sequence_values(state_.context.catalog->get_system_objects(), *value);
+  }
   return *value;
 }
 

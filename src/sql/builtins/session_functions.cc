@@ -97,11 +97,12 @@ Result<const SequenceSchema*> resolve_sequence(const SessionContext& context, co
                         .value_or(std::to_string(id)));
 }
 
+template <SequenceCaller Caller>
 Result<Value> generate_sequence_value(SessionContext& context, Arguments arguments) {
   const SequenceSchema& sequence = *TRY(resolve_sequence(context, arguments[0]));
   TRY(check_sequence_usage(context, sequence));
   TRY(context.check_writable("nextval()"));
-  return context.sequences.generate_value(sequence).map(Value::from_integer);
+  return context.sequences.generate_value(sequence, Caller).map(Value::from_integer);
 }
 
 Result<void> check_sequence_readable(const SessionContext& context,
@@ -113,7 +114,7 @@ Result<void> check_sequence_readable(const SessionContext& context,
 
 Result<Value> get_current_value(SessionContext& context, const SequenceSchema& sequence) {
   TRY(check_sequence_readable(context, sequence));
-  return context.sequences.get_current_value(sequence).map(Value::from_integer);
+  return context.sequences.read_current_value(sequence).map(Value::from_integer);
 }
 
 Result<Value> get_sequence_value(SessionContext& context, Arguments arguments) {
@@ -228,7 +229,10 @@ void add_session_objects(SystemObjects& objects) {
            make_function("current_setting", {kText}, kText, get_setting),
            make_function("current_setting", {kText, kBool}, kText, get_setting),
            make_function("to_regclass", {kText}, kRegclass, find_relation_id),
-           make_function("nextval", {kRegclass}, kInt8, generate_sequence_value, kWriting),
+           make_function("nextval", {kRegclass}, kInt8,
+                         generate_sequence_value<SequenceCaller::kExplicit>, kWriting),
+           make_function("quorate_default_nextval", {kRegclass}, kInt8,
+                         generate_sequence_value<SequenceCaller::kColumnDefault>, kWriting),
            make_function("currval", {kRegclass}, kInt8, get_sequence_value, kVolatile),
            make_function("lastval", {}, kInt8, get_last_sequence_value, kVolatile),
            make_function("setval", {kRegclass, kInt8}, kInt8, set_sequence_value, kWriting),

@@ -46,6 +46,10 @@ class StatementContext {
   // Returns the last value that any session has reserved, or else the first that one will.
   virtual Result<std::int64_t> prepare_sequence_change(const SequenceSchema& sequence) = 0;
 
+  // Returns whether an explicit nextval of the current or the previous transaction may have
+  // returned value. Requires has_sequence_values.
+  [[nodiscard]] virtual bool is_sequence_value(std::int64_t /*value*/) const { return false; }
+
   // Call before the commit of a transaction that may have started new counters at its values of
   // old_sequences, which are of its snapshot's catalog. Fails with kSerializationFailure if a query
   // took such a value from a cached range, and another session has reserved a later one.
@@ -111,6 +115,7 @@ class StatementContext {
   std::vector<LockedRow>* locked_rows = nullptr;
   // Set while the session drains them.
   bool is_enforcing_foreign_keys = false;
+  bool has_sequence_values = false;
   // See StoredSqlScope.
   bool is_binding_stored_sql = false;
   WrittenRows written_rows;

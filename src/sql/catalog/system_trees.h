@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 #include "txn/transaction_manager.h"
 
@@ -22,5 +23,10 @@ inline constexpr std::uint64_t kViewGuardTreeCount = 256;
 
 // The system trees from this index on record the outcomes of transactions.
 inline constexpr std::uint64_t kFirstOutcomeTreeIndex = 1024;
+
+// The entry of kSequenceTree that shows an open change of the sequence with counter_key.
+inline std::string get_sequence_marker_key(const std::string& counter_key) {
+  return counter_key + 'm';
+}
 
 }  // namespace quorate

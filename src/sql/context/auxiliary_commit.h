@@ -8,7 +8,9 @@ namespace quorate {
 // aborts the client's transaction, so kOutcomeUnknown becomes kUnavailable.
 inline Result<void> convert_unknown_outcome(Result<void> result) {
   if (!result && result.error()->code == ErrorCode::kOutcomeUnknown) {
-    result.error()->code = ErrorCode::kUnavailable;
+    return make_error(ErrorCode::kUnavailable,
+                      "the statement has failed, because an internal commit that it needs did not "
+                      "complete in time");
   }
   return result;
 }

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "sql/catalog/system_trees.h"
 #include "sql/context/auxiliary_commit.h"
+#include "sql/context/replaced_counters.h"
 #include "sql/context/session_context.h"
 #include "txn/conflict_error.h"
 
@@ -62,9 +63,23 @@ Result<void> check_counter_advances(const SequenceSchema& sequence,
       sequence.name);
 }
 
+// A retry would read the same value, so this is not kSerializationFailure.
+Failure make_outdated_currval_error() {
+  Failure failure = make_error(
+      ErrorCode::kFeatureNotSupported,
+      "repositioning a sequence after currval or lastval has returned an outdated value is not "
+      "supported");
+  failure.value()->detail =
+      "A column default took that value from a cached range, and another session has reserved "
+      "later values.";
+  failure.value()->hint = "Call nextval instead, as in setval(s, nextval(s) + n).";
+  return failure;
+}
+
 }  // namespace
 
-Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequence) {
+Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequence,
+                                                   SequenceCaller caller) {
   const VersionedCatalog& newest = *TRY(get_newest_catalog());
   const SequenceParameters parameters = TRY(resolve_parameters(sequence, newest));
   context_.used_trees.record_counter_read(parameters.counter_key);
@@ -72,18 +87,20 @@ Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequenc
   CounterLog& log = get_log(sequence, parameters);
   if (parameters.cache_size == 1) TRY(preserve_order(log, parameters));
   std::optional<std::int64_t> value = TRY(log.repeat_value());
+  Range& range = state.range;
   if (value) {
-    state.range.is_taken_value_cached = true;
+    record_taken_value(state, *value, /*may_be_outdated=*/true);
   } else {
-    Range& range = state.range;
-    if (range.parameters != parameters ||
-        (state.uncached_transaction_count > 0 && range.statement_number != statement_number_))
-      range = {};
-    TRY(confirm_range(sequence, range, newest.schema_version));
-    if (range.remaining_count == 0) range = TRY(reserve_range(sequence, range));
+    if (range.parameters != parameters) range = {};
+    TRY(confirm_generation(range, newest.schema_version));
+    if (!parameters.cache_size && (caller == SequenceCaller::kExplicit ||
+                                   does_default_need_newest_value(sequence, parameters, state))) {
+      state.ordered_call_time = context_.shared.loop.get_time();
+      TRY(confirm_newest_range(range));
+    }
+    if (range.remaining_count == 0) range = TRY(reserve_range(sequence, state, caller));
     value = range.next_value;
-    range.taken_value = value;
-    range.is_taken_value_cached = range.statement_number != statement_number_;
+    record_taken_value(state, range.next_value, range.statement_number != statement_number_);
     log.record_value(range.next_value);
     if (--range.remaining_count > 0) range.next_value += range.parameters.increment;
   }
@@ -91,14 +108,52 @@ Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequenc
   // re-execution, which disable_cache_for_retry causes. A lower count is from an earlier
   // transaction.
   const bool may_precede_snapshot =
-      state.range.is_taken_value_cached ||
+      (state.taken && state.taken->may_be_outdated) ||
       (context_.is_one_shot() && state.uncached_transaction_count < kUncachedTransactionCount);
-  if (may_precede_snapshot && (is_query_ || calls_setval_) && !parameters.cache_size &&
-      !state.unconfirmed_counter && is_snapshot_counter(sequence, parameters)) {
-    state.unconfirmed_counter = state.range.counter;
+  if (may_precede_snapshot && (caller == SequenceCaller::kExplicit || calls_setval_)) {
+    record_unconfirmed_value(sequence, state);
   }
+  if (caller == SequenceCaller::kExplicit) record_recent_value(sequence.id, *value);
   last_sequence_id_ = sequence.id;
   return state.current_value.emplace(*value);
+}
+
+void SequenceCache::record_recent_value(ObjectId sequence_id, std::int64_t value) {
+  for (RecentValues& values : recent_values_) {
+    if (values.sequence_id != sequence_id || !is_in_transaction(values.statement_number)) continue;
+    values.minimum = std::min(values.minimum, value);
+    values.maximum = std::max(values.maximum, value);
+    return;
+  }
+  recent_values_.push_back({sequence_id, statement_number_, value, value});
+  context_.has_sequence_values = true;
+}
+
+bool SequenceCache::is_recent_value(std::int64_t value) const {
+  return std::ranges::any_of(recent_values_, [&](const RecentValues& values) {
+    return values.minimum <= value && value <= values.maximum;
+  });
+}
+
+void SequenceCache::record_taken_value(State& state, std::int64_t value,
+                                       bool may_be_outdated) const {
+  if (state.range.parameters.cache_size) {
+    state.taken.reset();
+  } else if (state.range.size > 0) {
+    state.taken = {.value = value,
+                   .parameters = state.range.parameters,
+                   .counter = state.range.counter,
+                   .statement_number = statement_number_,
+                   .may_be_outdated = may_be_outdated,
+                   .is_bulk = state.taken && state.taken->statement_number == statement_number_};
+  }
+}
+
+void SequenceCache::record_unconfirmed_value(const SequenceSchema& sequence, State& state) const {
+  if (state.taken && !state.unconfirmed_counter &&
+      is_snapshot_counter(sequence, state.taken->parameters)) {
+    state.unconfirmed_counter = state.taken->counter;
+  }
 }
 
 // A value of CACHE 1 must follow those of the transactions to which this one has lost. So a lost
@@ -130,7 +185,6 @@ Result<void> SequenceCache::set_position(const SequenceSchema& sequence,
     if (context_.transaction_state.execution.has_read_tables || context_.used_trees.has_reads()) {
       TRY(context_.runner->confirm_reads(*context_.transaction));
     }
-    const Range range = state.range;
     TRY(context_.independent_runner->run_one_shot(
         {}, [&](Transaction& transaction) -> Result<void> {
           const SequenceParameters parameters =
@@ -144,13 +198,15 @@ Result<void> SequenceCache::set_position(const SequenceSchema& sequence,
           }
           const SequenceCounter counter =
               TRY(read_and_confirm_counter(transaction, sequence, parameters));
-          state.range = {};
-          TRY(check_taken_value(range, counter, position, state, log));
+          TRY(check_taken_values(transaction, sequence.id, position));
+          TRY(erase_foreign_marker(context_, transaction, parameters));
           // The new schema version makes every session confirm its ranges.
           transaction.mark_schema_change(kSequenceTree);
           return write_counter(transaction, parameters,
                                {position.last_value, position.is_called, counter.generation + 1});
         }));
+    state.range = {};
+    state.taken.reset();
     log.record_assignment(position);
   }
   if (position.is_called) state.current_value = position.last_value;
@@ -159,22 +215,42 @@ Result<void> SequenceCache::set_position(const SequenceSchema& sequence,
 
 // setval(s, nextval(s) + n) expects that the value is the newest of all sessions, as it is in
 // PostgreSQL. The re-execution or retry gets only such values.
-Result<void> SequenceCache::check_taken_value(const Range& range, const SequenceCounter& counter,
-                                              SequencePosition position, State& state,
-                                              CounterLog& log) {
-  // A setval after a bulk load, or long after its nextval, must not fail in every retry.
-  const std::uint64_t statement_distance = statement_number_ - range.statement_number;
-  const bool may_reserve_block = range.is_taken_value_cached || statement_distance == 0 ||
-                                 (statement_distance == 1 && range.size == 1);
-  if (!range.taken_value || !may_reserve_block || range.parameters.cache_size ||
-      counter == range.counter ||
-      (range.parameters.increment > 0 ? position.last_value < *range.taken_value
-                                      : position.last_value > *range.taken_value)) {
-    return {};
+Result<void> SequenceCache::check_taken_values(Transaction& transaction, ObjectId target_id,
+                                               SequencePosition position) {
+  for (auto& [sequence_id, state] : states_) {
+    const bool is_target = sequence_id == target_id;
+    if (!state.taken || !(is_target || state.is_used)) continue;
+    const TakenValue& taken = *state.taken;
+    if (taken.parameters.is_before(position.last_value, taken.value)) continue;
+    const SequenceCounter counter = TRY(read_counter(transaction, taken.parameters));
+    if (counter == taken.counter ||
+        !may_derive_position(taken, is_target,
+                             taken.parameters.is_before(position.last_value, counter.last_value))) {
+      continue;
+    }
+    if (!is_in_transaction(taken.statement_number)) return make_outdated_currval_error();
+    disable_cache_for_retry(state);
+    context_.transaction_state.sequence_log
+        .get_counter_log(sequence_id, taken.parameters.counter_key)
+        .discard_values_after_assignment();
+    return make_conflict_error("sequence values that another session has reserved before setval");
   }
-  disable_cache_for_retry(state);
-  log.discard_values_after_assignment();
-  return make_conflict_error("sequence values that another session has reserved before setval");
+  return {};
+}
+
+// Any other setval counts as a deliberate reset, which must not fail in every retry.
+bool SequenceCache::may_derive_position(const TakenValue& taken, bool is_target,
+                                        bool moves_backward) const {
+  // After a read of a table, the position can be its max(id).
+  const bool is_last_read = taken.reading_statement_number >= inspecting_statement_number_;
+  const bool is_read_in_transaction = is_in_transaction(taken.reading_statement_number);
+  if (!is_target) return taken.may_be_outdated && is_last_read && is_read_in_transaction;
+  if (!is_in_transaction(taken.statement_number)) {
+    return taken.may_be_outdated && (is_last_read || is_read_in_transaction);
+  }
+  // A row lock is optimistic, so a rival can take values where PostgreSQL would block it.
+  return taken.may_be_outdated || moves_backward ||
+         statement_number_ - taken.statement_number <= (taken.is_bulk ? 0 : 1);
 }
 
 Result<SequencePosition> SequenceCache::read_position(const SequenceSchema& sequence) {
@@ -211,18 +287,22 @@ Result<SequencePosition> SequenceCache::read_position(const SequenceSchema& sequ
 
 Result<std::int64_t> SequenceCache::prepare_change(const SequenceSchema& sequence) {
   const SequenceParameters parameters = get_own_parameters(context_, sequence);
-  const Range range = std::exchange(states_[sequence.id].range, {});
+  State& state = states_[sequence.id];
+  const Range range = std::exchange(state.range, {});
   // As in PostgreSQL, the unused values of an explicit CACHE are lost.
   const bool has_unused_values =
       range.remaining_count > 0 && range.parameters == parameters && !parameters.cache_size;
   SequenceCounter counter;
+  bool has_returned_values = false;
   TRY(convert_unknown_outcome(context_.independent_runner->run_one_shot(
       {.is_strong = true}, [&](Transaction& transaction) -> Result<void> {
         counter = TRY(read_and_confirm_counter(transaction, sequence, parameters));
-        if (!has_unused_values || counter != range.counter) return {};
+        has_returned_values = has_unused_values && counter == range.counter;
+        if (!has_returned_values) return {};
         counter.last_value = range.next_value - parameters.increment;
         return write_counter(transaction, parameters, counter);
       })));
+  if (has_returned_values && state.taken) state.taken->counter = counter;
   return counter.last_value;
 }
 
@@ -242,7 +322,11 @@ Result<void> SequenceCache::check_replaced_sequences(
     if (!state.unconfirmed_counter) continue;
     TRY(read_and_confirm_counter(*TRY(context_.independent_runner->begin({.is_strong = true})),
                                  *sequence, *parameters));
-    has_outdated_value |= state.unconfirmed_counter.has_value();
+    if (!state.unconfirmed_counter) continue;
+    if (state.taken && !is_in_transaction(state.taken->statement_number)) {
+      return make_outdated_currval_error();
+    }
+    has_outdated_value = true;
   }
   if (!has_outdated_value) return {};
   for (State* state : states) {
@@ -275,9 +359,14 @@ bool SequenceCache::is_snapshot_counter(const SequenceSchema& sequence,
   return old_sequence != nullptr && old_sequence->counter_key == parameters.counter_key;
 }
 
-Result<std::int64_t> SequenceCache::get_current_value(const SequenceSchema& sequence) const {
-  const auto entry = states_.find(sequence.id);
-  if (entry != states_.end() && entry->second.current_value) return *entry->second.current_value;
+Result<std::int64_t> SequenceCache::read_current_value(const SequenceSchema& sequence) {
+  State& state = use_state(sequence.id);
+  if (state.taken && state.taken->may_be_outdated && state.taken->value == state.current_value) {
+    state.taken->reading_statement_number = statement_number_;
+    context_.used_trees.record_counter_read(state.taken->parameters.counter_key);
+    record_unconfirmed_value(sequence, state);
+  }
+  if (state.current_value) return *state.current_value;
   return make_error(ErrorCode::kObjectNotInPrerequisiteState,
                     R"(currval of sequence "{}" is not yet defined in this session)",
                     sequence.name);
@@ -306,7 +395,12 @@ void SequenceCache::end_transaction() {
     state->unconfirmed_counter.reset();
     if (state->uncached_transaction_count > 0) --state->uncached_transaction_count;
   }
-  begin_statement(/*calls_setval=*/false, /*is_query=*/false);
+  std::erase_if(recent_values_, [&](const RecentValues& values) {
+    return !is_in_transaction(values.statement_number);
+  });
+  context_.has_sequence_values = !recent_values_.empty();
+  begin_statement(/*calls_setval=*/false, /*inspects_tables=*/false);
+  first_statement_number_ = statement_number_;
   used_states_.clear();
   initial_last_sequence_id_ = last_sequence_id_;
 }
@@ -314,6 +408,7 @@ void SequenceCache::end_transaction() {
 void SequenceCache::discard_values() {
   for (auto& [id, state] : states_) {
     state.current_value.reset();
+    state.taken.reset();
     if (state.range.parameters.cache_size) state.range = {};
   }
   last_sequence_id_ = 0;
@@ -323,6 +418,7 @@ void SequenceCache::forget_missing_sequences() {
   for (auto& [id, state] : states_) {
     if (context_.catalog->find_object<SequenceSchema>(id) != nullptr) continue;
     state.current_value.reset();
+    state.taken.reset();
     if (last_sequence_id_ == id) last_sequence_id_ = 0;
   }
 }
@@ -332,7 +428,6 @@ SequenceCache::State& SequenceCache::use_state(ObjectId sequence_id) {
   if (!state.is_used) {
     state.is_used = true;
     state.initial_value = state.current_value;
-    state.range.taken_value.reset();
     used_states_.push_back(&state);
   }
   return state;
@@ -373,41 +468,57 @@ Result<SequenceParameters> SequenceCache::resolve_parameters(const SequenceSchem
                     sequence.name);
 }
 
-// In PostgreSQL, a client that excludes other sessions can rely on getting the highest value, to
-// reserve a block or to start another sequence.
-bool SequenceCache::needs_newest_value(const SequenceSchema& sequence,
-                                       const SequenceParameters& parameters) const {
-  if (calls_setval_) return true;
-  const bool has_schema_change =
-      context_.get_catalog() != context_.transaction_state.execution.snapshot_catalog;
-  // A migration can store the value in a table, and start another sequence from there.
-  if (!is_query_) return has_schema_change && is_snapshot_counter(sequence, parameters);
-  const SessionLocks* const locks = context_.find_locks();
-  return (locks != nullptr && locks->has_session_lock()) || has_schema_change;
+// A migration can start another sequence at the value of a default.
+bool SequenceCache::does_default_need_newest_value(const SequenceSchema& sequence,
+                                                   const SequenceParameters& parameters,
+                                                   const State& state) const {
+  return calls_setval_ || state.uncached_transaction_count > 0 ||
+         (context_.get_catalog() != context_.transaction_state.execution.snapshot_catalog &&
+          is_snapshot_counter(sequence, parameters));
 }
 
-// Discards range if a setval has followed its reservation, or if it must be the newest and is not.
-Result<void> SequenceCache::confirm_range(const SequenceSchema& sequence, Range& range,
-                                          std::uint64_t schema_version) {
-  const bool must_be_newest = range.statement_number != statement_number_ &&
-                              !range.parameters.cache_size &&
-                              needs_newest_value(sequence, range.parameters);
-  if (range.remaining_count == 0 || (range.schema_version >= schema_version && !must_be_newest))
-    return {};
-  const std::unique_ptr<Transaction> transaction =
-      TRY(context_.independent_runner->begin({.is_strong = must_be_newest}));
-  const SequenceCounter counter = TRY(read_counter(*transaction, range.parameters));
-  if (must_be_newest ? counter != range.counter : counter.generation != range.counter.generation)
-    range = {};
-  if (must_be_newest) range.statement_number = statement_number_;
+// Discards range if a setval has followed its reservation.
+Result<void> SequenceCache::confirm_generation(Range& range, std::uint64_t schema_version) {
+  if (range.remaining_count == 0 || range.schema_version >= schema_version) return {};
+  const SequenceCounter counter =
+      TRY(read_counter(*TRY(context_.independent_runner->begin({})), range.parameters));
+  if (counter.generation != range.counter.generation) range = {};
   range.schema_version = schema_version;
   return {};
 }
 
+// Discards the remaining values of range if another reservation has followed it. The writer's own
+// state shows most of those. A round trip finds the others, once for each batch: a reservation
+// after its arrival is concurrent with all its statements.
+Result<void> SequenceCache::confirm_newest_range(Range& range) {
+  const bool is_new_batch = range.batch_number != batch_number_;
+  if (!is_new_batch && range.statement_number == statement_number_) return {};
+  for (const bool is_strong : {false, true}) {
+    if (range.remaining_count == 0 || (is_strong && !is_new_batch)) break;
+    const std::unique_ptr<Transaction> transaction =
+        TRY(context_.independent_runner->begin({.is_strong = is_strong}));
+    if (TRY(read_counter(*transaction, range.parameters)) != range.counter) {
+      range.size -= std::exchange(range.remaining_count, 0);
+    } else if (TRY(has_foreign_marker(context_, *transaction, range.parameters))) {
+      TRY(convert_unknown_outcome(
+          context_.independent_runner->run_one_shot({}, [&](Transaction& erasing_transaction) {
+            return erase_foreign_marker(context_, erasing_transaction, range.parameters);
+          })));
+    }
+  }
+  if (range.remaining_count > 0) {
+    range.statement_number = statement_number_;
+    range.batch_number = batch_number_;
+  }
+  return {};
+}
+
 Result<SequenceCache::Range> SequenceCache::reserve_range(const SequenceSchema& sequence,
-                                                          const Range& previous) {
+                                                          const State& state,
+                                                          SequenceCaller caller) {
   Range range{.reservation_time = context_.shared.loop.get_time(),
-              .statement_number = statement_number_};
+              .statement_number = statement_number_,
+              .batch_number = batch_number_};
   const auto reserve_values = [&](Transaction& transaction) -> Result<void> {
     // RESTART and DROP erase the old counter, which would then read as a new one. So the definition
     // comes from the same snapshot as the counter.
@@ -418,22 +529,36 @@ Result<SequenceCache::Range> SequenceCache::reserve_range(const SequenceSchema& 
         TRY(read_and_confirm_counter(transaction, sequence, range.parameters));
     range.counter = counter;
     range.next_value = TRY(get_next_value(range.parameters, counter, sequence.name));
-    range.size = choose_range_size(range, previous);
+    range.size = choose_range_size(range, state);
     range.remaining_count =
         advance_counter(range.parameters, range.next_value, range.size, range.counter);
     TRY(check_counter_advances(sequence, *newest.catalog, range.parameters, counter,
                                range.counter));
+    if (caller == SequenceCaller::kExplicit) {
+      TRY(erase_foreign_marker(context_, transaction, range.parameters));
+    }
     return write_counter(transaction, range.parameters, range.counter);
   };
   TRY(convert_unknown_outcome(context_.independent_runner->run_one_shot({}, reserve_values)));
   return range;
 }
 
-std::int64_t SequenceCache::choose_range_size(const Range& range, const Range& previous) {
+// range.counter is that before the reservation.
+std::int64_t SequenceCache::choose_range_size(const Range& range, const State& state) const {
   if (range.parameters.cache_size) return *range.parameters.cache_size;
+  const Range& previous = state.range;
   const bool is_busy = range.reservation_time - previous.reservation_time < kRangeLifetime;
   const auto size = std::clamp<std::int64_t>(
       is_busy ? 2 * std::min(previous.size, kMaxRangeSize) : previous.size / 2, 1, kMaxRangeSize);
+  if (state.ordered_call_time &&
+      range.reservation_time - *state.ordered_call_time < kRangeLifetime) {
+    // Each reservation by a rival wastes the rest of the range, so beside one it grows only within
+    // a batch.
+    const bool has_rival = range.counter != previous.counter;
+    return has_rival && previous.batch_number != batch_number_
+               ? std::clamp<std::int64_t>(previous.size, 1, size)
+               : size;
+  }
   if (!is_busy || previous.parameters != range.parameters ||
       previous.counter.generation != range.counter.generation) {
     return size;

@@ -16,10 +16,15 @@ namespace quorate {
 class SessionContext;
 struct VersionedCatalog;
 
+enum class SequenceCaller : std::uint8_t { kExplicit, kColumnDefault };
+
 // One session's view of the sequences. The session reserves ranges of values in independent
 // transactions. Without an explicit CACHE, a range starts as one value and doubles while ranges are
 // used up quickly, so a rarely used sequence has no gaps, and busy sessions insert into different
 // leaves.
+//
+// In PostgreSQL, a sequence without CACHE gives a value beyond all earlier ones, and clients derive
+// new positions from it. So only a column default uses a range that another session's has followed.
 //
 // Sequences are not transactional, so they follow their newest committed definition rather than the
 // snapshot's, unless the transaction has changed it. Each sequence argument is of context.catalog.
@@ -27,14 +32,20 @@ class SequenceCache {
  public:
   explicit SequenceCache(SessionContext& context) : context_(context) {}
 
-  // is_query says that the statement changes no row.
-  void begin_statement(bool calls_setval, bool is_query) {
+  // Call when requests arrive. Their values follow every reservation acknowledged until then.
+  void begin_batch() { ++batch_number_; }
+
+  // inspects_tables says that the statement reads a table or changes the schema.
+  void begin_statement(bool calls_setval, bool inspects_tables) {
     ++statement_number_;
     calls_setval_ = calls_setval;
-    is_query_ = is_query;
+    if (inspects_tables) inspecting_statement_number_ = statement_number_;
   }
 
-  Result<std::int64_t> generate_value(const SequenceSchema& sequence);
+  Result<std::int64_t> generate_value(const SequenceSchema& sequence, SequenceCaller caller);
+
+  // See StatementContext::is_sequence_value.
+  [[nodiscard]] bool is_recent_value(std::int64_t value) const;
 
   // Also discards the cached ranges of all sessions, from their next statements on.
   Result<void> set_position(const SequenceSchema& sequence, SequencePosition position);
@@ -49,7 +60,7 @@ class SequenceCache {
   Result<void> check_replaced_sequences(std::span<const SequenceSchema* const> old_sequences);
 
   // Returns the result of currval.
-  [[nodiscard]] Result<std::int64_t> get_current_value(const SequenceSchema& sequence) const;
+  Result<std::int64_t> read_current_value(const SequenceSchema& sequence);
   // Returns the sequence whose current value lastval returns.
   [[nodiscard]] Result<const SequenceSchema*> get_last_sequence() const;
 
@@ -76,27 +87,52 @@ class SequenceCache {
     SequenceCounter counter;
     // The schema version at which the generation of counter was last confirmed.
     std::uint64_t schema_version = 0;
-    // The last statement that has reserved it, or has found no later reservation.
+    // The last statement and batch that have reserved it, or have found no later reservation.
     std::uint64_t statement_number = 0;
-    // The last value of the current transaction, and whether a later statement or execution has
-    // taken it.
-    std::optional<std::int64_t> taken_value;
-    bool is_taken_value_cached = false;
+    std::uint64_t batch_number = 0;
+  };
+
+  // The last result of nextval on a sequence without an explicit CACHE.
+  struct TakenValue {
+    std::int64_t value = 0;
+    // Those of its range.
+    SequenceParameters parameters;
+    SequenceCounter counter;
+    std::uint64_t statement_number = 0;
+    // The last statement in which currval or lastval has returned it, or 0.
+    std::uint64_t reading_statement_number = 0;
+    // Its range was not known to be the newest.
+    bool may_be_outdated = false;
+    // Its statement has taken several values.
+    bool is_bulk = false;
   };
 
   struct State {
     Range range;
+    // Absent after a setval.
+    std::optional<TakenValue> taken;
+    // When a call last needed the newest range.
+    std::optional<MonotonicTime> ordered_call_time;
     std::optional<std::int64_t> current_value;
     // Whether the current transaction has used the sequence, and current_value before that.
     bool is_used = false;
     std::optional<std::int64_t> initial_value;
-    // This many transactions, the current one included, use no range of an earlier statement.
+    // This many transactions, the current one included, use only the newest range.
     int uncached_transaction_count = 0;
-    // The counter of a range that was not known to be the newest when a query of the current
-    // transaction took a value from it.
+    // The counter of a range that was not known to be the newest when the current transaction took
+    // a value from it, which an explicit nextval or currval has returned.
     std::optional<SequenceCounter> unconfirmed_counter;
   };
 
+  // Bounds the results of a transaction's explicit calls of nextval on one sequence.
+  struct RecentValues {
+    ObjectId sequence_id = 0;
+    std::uint64_t statement_number = 0;
+    std::int64_t minimum = 0;
+    std::int64_t maximum = 0;
+  };
+
+  void record_recent_value(ObjectId sequence_id, std::int64_t value);
   State& use_state(ObjectId sequence_id);
   CounterLog& get_log(const SequenceSchema& sequence, const SequenceParameters& parameters);
   Result<const VersionedCatalog*> get_newest_catalog();
@@ -104,9 +140,16 @@ class SequenceCache {
   Result<SequenceParameters> resolve_parameters(const SequenceSchema& sequence,
                                                 const VersionedCatalog& newest);
   Result<void> preserve_order(CounterLog& log, const SequenceParameters& parameters);
-  // Fails with kSerializationFailure if position may derive from an outdated value of range.
-  Result<void> check_taken_value(const Range& range, const SequenceCounter& counter,
-                                 SequencePosition position, State& state, CounterLog& log);
+  void record_taken_value(State& state, std::int64_t value, bool may_be_outdated) const;
+  void record_unconfirmed_value(const SequenceSchema& sequence, State& state) const;
+  // Fails if position, for the sequence target_id, may derive from an outdated value.
+  Result<void> check_taken_values(Transaction& transaction, ObjectId target_id,
+                                  SequencePosition position);
+  [[nodiscard]] bool may_derive_position(const TakenValue& taken, bool is_target,
+                                         bool moves_backward) const;
+  [[nodiscard]] bool is_in_transaction(std::uint64_t statement_number) const {
+    return statement_number >= first_statement_number_;
+  }
   // Also clears the unconfirmed_counter of sequence if no reservation has followed it.
   Result<SequenceCounter> read_and_confirm_counter(Transaction& transaction,
                                                    const SequenceSchema& sequence,
@@ -114,22 +157,30 @@ class SequenceCache {
   [[nodiscard]] bool is_snapshot_counter(const SequenceSchema& sequence,
                                          const SequenceParameters& parameters) const;
   void disable_cache_for_retry(State& state);
-  [[nodiscard]] bool needs_newest_value(const SequenceSchema& sequence,
-                                        const SequenceParameters& parameters) const;
-  Result<void> confirm_range(const SequenceSchema& sequence, Range& range,
-                             std::uint64_t schema_version);
-  Result<Range> reserve_range(const SequenceSchema& sequence, const Range& previous);
-  static std::int64_t choose_range_size(const Range& range, const Range& previous);
+  [[nodiscard]] bool does_default_need_newest_value(const SequenceSchema& sequence,
+                                                    const SequenceParameters& parameters,
+                                                    const State& state) const;
+  Result<void> confirm_generation(Range& range, std::uint64_t schema_version);
+  Result<void> confirm_newest_range(Range& range);
+  Result<Range> reserve_range(const SequenceSchema& sequence, const State& state,
+                              SequenceCaller caller);
+  [[nodiscard]] std::int64_t choose_range_size(const Range& range, const State& state) const;
 
   SessionContext& context_;
   std::map<ObjectId, State> states_;
   std::vector<State*> used_states_;
+  // Those of the current and the previous transaction.
+  std::vector<RecentValues> recent_values_;
   // The sequence of the last nextval, or 0; and that before the current transaction.
   ObjectId last_sequence_id_ = 0;
   ObjectId initial_last_sequence_id_ = 0;
-  std::uint64_t statement_number_ = 0;
+  std::uint64_t batch_number_ = 0;
+  std::uint64_t statement_number_ = 1;
+  // That of the start of the current transaction.
+  std::uint64_t first_statement_number_ = 1;
+  // That of the last statement with inspects_tables.
+  std::uint64_t inspecting_statement_number_ = 1;
   bool calls_setval_ = false;
-  bool is_query_ = false;
 };
 
 }  // namespace quorate

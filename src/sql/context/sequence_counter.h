@@ -25,6 +25,11 @@ struct SequenceParameters {
   std::optional<std::int64_t> cache_size;
 
   bool operator==(const SequenceParameters&) const = default;
+
+  // Returns whether the sequence gives left before right.
+  [[nodiscard]] bool is_before(std::int64_t left, std::int64_t right) const {
+    return increment > 0 ? left < right : left > right;
+  }
 };
 
 // Returns nullopt if catalog has no such sequence.

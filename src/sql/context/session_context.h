@@ -69,6 +69,9 @@ class SessionContext final : public StatementContext {
   Result<std::int64_t> prepare_sequence_change(const SequenceSchema& sequence) override {
     return sequences.prepare_change(sequence);
   }
+  [[nodiscard]] bool is_sequence_value(std::int64_t value) const override {
+    return sequences.is_recent_value(value);
+  }
   Result<void> check_replaced_sequences(
       std::span<const SequenceSchema* const> old_sequences) override {
     return sequences.check_replaced_sequences(old_sequences);

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -55,6 +56,9 @@ struct ExecutionState {
   std::vector<PostCommitTask> post_commit_tasks;
   // See DdlResult. Those of statements that were rolled back are harmless.
   std::vector<ObjectId> unlocked_table_ids;
+  // See replaced_counters.h. The marker is unique to the transaction, and empty until it is needed.
+  std::set<ObjectId> marked_sequence_ids;
+  std::string sequence_marker;
   ExecutionKind kind = ExecutionKind::kInteractive;
   bool has_read_tables = false;
   bool has_writing_statement = false;

@@ -210,11 +210,13 @@ Result<void> run_post_commit_task(const PostCommitTask& task, TransactionManager
       break;
     case PostCommitTask::Kind::kEraseSequenceCounter:
       // Not done by the schema change itself, which would conflict with its own calls of nextval.
-      log_failure("erase a sequence counter",
-                  runner.run_one_shot({}, [&](Transaction& transaction) -> Result<void> {
-                    TRY(transaction.erase(kSequenceTree, task.counter_key));
-                    return {};
-                  }));
+      log_failure(
+          "erase a sequence counter",
+          runner.run_one_shot({}, [&](Transaction& transaction) -> Result<void> {
+            TRY(transaction.erase(kSequenceTree, task.counter_key));
+            TRY(transaction.erase(kSequenceTree, get_sequence_marker_key(task.counter_key)));
+            return {};
+          }));
       break;
   }
   return {};

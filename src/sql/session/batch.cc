@@ -30,6 +30,7 @@ bool may_write(ParsedStatement& query, SessionContext& context) {
 }  // namespace
 
 Result<void> Batch::execute() {
+  session_.context.sequences.begin_batch();
   for (std::size_t begin = 0; begin < step_count_;) {
     const Segment segment = find_segment(begin);
     is_standalone_ = segment.is_standalone;

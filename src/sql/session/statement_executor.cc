@@ -337,6 +337,7 @@ Result<void> StatementExecutor::prepare_write(std::string_view command, Statemen
   TRY(context_.check_writable(command));
   TRY(transactions_.begin_statement(kind));
   transactions_.record_statement(std::hash<std::string_view>()(command));
+  context_.sequences.begin_statement(/*calls_setval=*/false, /*inspects_tables=*/true);
   return portals_.buffer_running_portals();
 }
 

@@ -10,6 +10,7 @@
 #include "runtime/fiber.h"
 #include "sql/catalog/relation_uses.h"
 #include "sql/catalog/system_trees.h"
+#include "sql/context/replaced_counters.h"
 #include "sql/ddl/post_commit.h"
 #include "sql/ddl/schema_proposal.h"
 #include "sql/foreign_key/referential_actions.h"
@@ -171,7 +172,11 @@ Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(PreparedS
 }
 
 Result<void> TransactionController::record_plan(const Plan& plan) {
-  context_.sequences.begin_statement(plan.calls_setval, /*is_query=*/!plan.is_modifying);
+  const auto is_read = [](const RelationAccess& access) {
+    return access.command != QueryCommand::kInsert;
+  };
+  context_.sequences.begin_statement(plan.calls_setval,
+                                     std::ranges::any_of(plan.accesses, is_read));
   std::optional<ReadMode> guard_mode;
   if (context_.settings.is_serializable()) {
     guard_mode = ReadMode::kValidated;
@@ -181,8 +186,7 @@ Result<void> TransactionController::record_plan(const Plan& plan) {
     guard_mode = ReadMode::kSnapshot;
   }
   for (const RelationAccess& access : plan.accesses) {
-    if (access.command == QueryCommand::kInsert) continue;
-    TRY(record_relation_read(context_, access.id, guard_mode));
+    if (is_read(access)) TRY(record_relation_read(context_, access.id, guard_mode));
   }
   return {};
 }
@@ -537,6 +541,7 @@ Result<void> TransactionController::prepare_commit() {
       state_.execution.has_writing_statement) {
     context_.transaction->mark_schema_change(kBarrierTree);
   }
+  TRY(check_replaced_counters(context_));
   TRY(validate_locks());
   if (!state_.id) return {};
   context_.runner->exclude_from_reservation(get_lane_tree(*state_.id));

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "sql/binder/binder.h"
+#include "sql/context/replaced_counters.h"
 #include "sql/evaluator/row_expression.h"
 #include "sql/foreign_key/referential_actions.h"
 #include "sql/session/initial_settings.h"
@@ -33,8 +34,6 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::DdlStatement& s
                                                       Portal& portal) {
   TRY(prepare_write(statement.tag));
   TRY(check_no_deferred_keys(context_, statement));
-  if (std::holds_alternative<ast::CreateTableAs>(statement.body))
-    context_.sequences.begin_statement(/*calls_setval=*/false, /*is_query=*/true);
   // The commit does not repeat the scan of a constraint that no longer exists.
   if (context_.settings.is_serializable() && may_drop_constraint(statement))
     context_.used_trees.lock_schema_scans();
@@ -46,6 +45,7 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::DdlStatement& s
   }
   const std::optional<std::uint64_t> row_count = result.row_count;
   transactions_.apply_schema_change(std::move(result));
+  if (transactions_.is_interactive()) TRY(mark_changed_sequences(context_));
   return row_count ? make_counted_tag("SELECT", *row_count) : CommandTag{statement.tag};
 }
 

@@ -43,6 +43,19 @@ bool has_generated_key(const TableSchema& table) {
          });
 }
 
+// An ORM fetches the key with nextval, and declares no default. Such keys of different sessions are
+// adjacent, so they share a leaf.
+bool has_key_from_sequence(const StatementContext& context, const TableSchema& table,
+                           std::span<const Value> row) {
+  if (!context.has_sequence_values) return false;
+  return std::ranges::any_of(table.get_clustered_index().get_column_indexes(),
+                             [&](std::uint16_t column_index) {
+                               const TypeId type = table.columns[column_index].type.id;
+                               return (type == TypeId::kInt4 || type == TypeId::kInt8) &&
+                                      context.is_sequence_value(row[column_index].get_integer());
+                             });
+}
+
 // Consumes one field of an old row, and frees its overflow value.
 Result<void> discard_field(StatementContext& context, const TableSchema& table,
                            std::string_view& fields) {
@@ -308,8 +321,9 @@ Result<void> TableWriter::insert_encoded_row(StatementContext& context,
   TRY(fit_row(context));
   const IndexSchema& index = table_->get_clustered_index();
   Transaction& transaction = *context.transaction;
-  if (TRY(has_generated_key_ ? transaction.insert_generated(index.tree, row_key_, row_value_)
-                             : transaction.insert(index.tree, row_key_, row_value_))) {
+  const bool is_generated = has_generated_key_ || has_key_from_sequence(context, *table_, row);
+  if (TRY(is_generated ? transaction.insert_generated(index.tree, row_key_, row_value_)
+                       : transaction.insert(index.tree, row_key_, row_value_))) {
     return {};
   }
   TRY(context.transaction->record_key_conflict(index.tree));

@@ -10,6 +10,15 @@ class SequenceCacheTest : public SessionFixture {
  protected:
   SequenceCacheTest() { session_.run_statements("CREATE SEQUENCE ids"); }
 
+  void create_orders() {
+    session_.run_statements("CREATE TABLE orders (id bigint DEFAULT nextval('ids'))");
+  }
+
+  static Transcript insert_orders(TestSession& session, int count) {
+    return session.select_rows(
+        fmt::format("INSERT INTO orders SELECT FROM generate_series(1, {}) RETURNING id", count));
+  }
+
   static Transcript generate_values(TestSession& session, int count) {
     return session.select_rows(
         fmt::format("SELECT nextval('ids') FROM generate_series(1, {})", count));
@@ -33,10 +42,12 @@ TEST_F(SequenceCacheTest, BusySessionReservesFewRangesWithoutGaps) {
 }
 
 TEST_F(SequenceCacheTest, RangeGrowsToWhatOtherSessionsReservedMeanwhile) {
-  EXPECT_THAT(generate_values(session_, 1), has_responses("1"));
+  create_orders();
+  session_.run_statements("BEGIN");
+  EXPECT_THAT(insert_orders(session_, 1), has_responses("1"));
   generate_values(peer_, 127);
   const std::uint64_t initial_count = writer_.one_shot_count;
-  EXPECT_EQ(generate_values(session_, 127).back(), "255");
+  EXPECT_EQ(insert_orders(session_, 127).back(), "255");
   EXPECT_EQ(writer_.one_shot_count - initial_count, 1);
 }
 
@@ -66,14 +77,133 @@ TEST_F(SequenceCacheTest, BlockAllocationBySetvalFollowsTheRangesOfOtherSessions
               has_responses("14"));
 }
 
-TEST_F(SequenceCacheTest, BlockAllocationFromAnOutdatedValueFailsOnceInATransactionBlock) {
-  generate_values(session_, 4);
-  generate_values(peer_, 3);
-  for (const std::string_view response : {"ERROR 40001", "14"}) {
-    session_.run_statements("BEGIN; SELECT nextval('ids')");
+// The session has cached the values from 5 to 7, and the peer has used those from 8 to 14.
+class OutdatedRangeTest : public SequenceCacheTest {
+ protected:
+  OutdatedRangeTest() {
+    create_orders();
+    insert_orders(session_, 4);
+    insert_orders(peer_, 7);
+  }
+};
+
+TEST_F(OutdatedRangeTest, ColumnDefaultsUseIt) {
+  for (const auto& [statement, value] : {std::pair("INSERT INTO orders DEFAULT VALUES", "5"),
+                                         {"INSERT INTO orders VALUES (DEFAULT)", "6"},
+                                         {"UPDATE orders SET id = DEFAULT WHERE id = 1", "7"}}) {
+    EXPECT_THAT(session_.select_rows(fmt::format("{} RETURNING id", statement)),
+                has_responses(value));
+  }
+}
+
+TEST_F(OutdatedRangeTest, NoExplicitCallUsesIt) {
+  session_.run_statements(
+      "CREATE VIEW next_id AS SELECT nextval('ids'); PREPARE take AS SELECT nextval('ids');"
+      "PREPARE echo (bigint) AS SELECT $1");
+  for (const char* query :
+       {"SELECT nextval('ids')", "TABLE next_id", "EXECUTE take", "EXECUTE echo (nextval('ids'))",
+        "INSERT INTO orders VALUES (nextval('ids')) RETURNING id",
+        "INSERT INTO orders DEFAULT VALUES RETURNING nextval('ids')"}) {
+    insert_orders(session_, 4);
+    const int peer_value = std::stoi(generate_values(peer_, 1).front());
+    EXPECT_GT(std::stoi(session_.select_rows(query).front()), peer_value) << query;
+  }
+}
+
+TEST_F(OutdatedRangeTest, BlockAllocationFromItFailsOnceInATransactionBlock) {
+  for (const std::string_view response : {"ERROR 40001", "18"}) {
+    session_.run_statements("BEGIN; INSERT INTO orders DEFAULT VALUES");
     EXPECT_EQ(session_.execute_query("SELECT setval('ids', currval('ids') + 3)").front(), response);
     session_.run_statements("ROLLBACK");
   }
+}
+
+TEST_F(OutdatedRangeTest, OneShotBlockAllocationFromItIsReexecuted) {
+  EXPECT_THAT(session_.execute_query(
+                  "INSERT INTO orders DEFAULT VALUES; SELECT setval('ids', lastval() + 3)"),
+              has_responses("INSERT 0 1", "18", "SELECT 1"));
+}
+
+TEST_F(OutdatedRangeTest, PositionFromTheValueOfAnEarlierTransactionIsRefused) {
+  session_.run_statements("CREATE SEQUENCE new_ids");
+  insert_orders(session_, 1);
+  for (const char* statement :
+       {"SELECT setval('ids', currval('ids') + 3)", "SELECT setval('ids', lastval() + 1000)",
+        "SELECT setval('new_ids', currval('ids'))",
+        "SELECT currval('ids'); ALTER SEQUENCE ids RESTART WITH 6",
+        "CREATE TABLE saved AS SELECT lastval(); SELECT setval('ids', lastval + 3) FROM saved"}) {
+    EXPECT_EQ(session_.execute_query(statement).back(), "ERROR 0A000") << statement;
+  }
+  EXPECT_THAT(session_.select_rows("SELECT lastval()"), has_responses("5"));
+  EXPECT_THAT(session_.execute_query("SELECT setval('ids', 8)"), has_responses("ERROR 0A000"));
+  EXPECT_THAT(generate_values(peer_, 1), has_responses("15"));
+}
+
+TEST_F(OutdatedRangeTest, ResetAfterAReadOfATableIsAccepted) {
+  insert_orders(session_, 1);
+  session_.run_statements("SELECT lastval()");
+  session_.run_statements("DELETE FROM orders WHERE id > 8");
+  session_.run_statements("SELECT setval('ids', 8)");
+  EXPECT_THAT(insert_orders(peer_, 1), has_responses("9"));
+}
+
+TEST_F(SequenceCacheTest, LaterFetchSkipsAnOutdatedRange) {
+  session_.run_statements(
+      "BEGIN; DECLARE c CURSOR FOR SELECT nextval('ids') FROM generate_series(1, 9); MOVE 4 c");
+  generate_values(peer_, 1);
+  EXPECT_THAT(session_.select_rows("FETCH c"), has_responses("9"));
+}
+
+TEST_F(SequenceCacheTest, AlternatingExplicitCallsLeaveNoGap) {
+  for (int value = 1; value <= 20; ++value) {
+    EXPECT_THAT(generate_values(value % 2 == 0 ? session_ : peer_, 1),
+                has_responses(std::to_string(value)));
+  }
+}
+
+TEST_F(SequenceCacheTest, ConcurrentInsertsOfFetchedKeysBothCommit) {
+  session_.run_statements("CREATE TABLE orders (id bigint PRIMARY KEY)");
+  for (TestSession* session : {&session_, &peer_}) {
+    session->run_statements("BEGIN");
+    session->run_statements(
+        fmt::format("INSERT INTO orders VALUES ({})", generate_values(*session, 1).front()));
+  }
+  EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("COMMIT"));
+  EXPECT_THAT(peer_.execute_query("COMMIT"), has_responses("COMMIT"));
+}
+
+TEST_F(SequenceCacheTest, StatementsOfOneBatchShareTheirReservations) {
+  create_orders();
+  std::string script = "BEGIN;";
+  for (int index = 0; index < 1000; ++index) {
+    script += "INSERT INTO orders VALUES (nextval('ids'));";
+  }
+  const std::uint64_t initial_count = writer_.one_shot_count;
+  loop_.run_on_fiber([&] { session_.run_statements(script); });
+  EXPECT_EQ(writer_.one_shot_count - initial_count, 10);
+}
+
+TEST_F(SequenceCacheTest, LateSetvalDoesNotMoveBehindTheValuesOfARival) {
+  session_.run_statements("BEGIN; SELECT nextval('ids'); SELECT 1; SELECT 2");
+  generate_values(peer_, 30);
+  EXPECT_THAT(session_.execute_query("SELECT setval('ids', 10)"), has_responses("ERROR 40001"));
+}
+
+TEST_F(SequenceCacheTest, NewCounterBehindAValueTakenDuringItsMigrationFails) {
+  for (const char* migration :
+       {"ALTER SEQUENCE ids RESTART; SELECT setval('ids', 4)",
+        "DROP SEQUENCE ids; CREATE SEQUENCE ids START 5",
+        "ALTER SEQUENCE ids RENAME TO old_ids; CREATE SEQUENCE ids START 5"}) {
+    // The peer then needs no reservation for its next value.
+    peer_.run_statements("SELECT setval('ids', 1, false)");
+    generate_values(peer_, 4);
+    session_.run_statements(fmt::format("BEGIN; {}", migration));
+    EXPECT_THAT(generate_values(peer_, 1), has_responses("5"));
+    EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("ERROR 40001")) << migration;
+  }
+  session_.run_statements("BEGIN; ALTER SEQUENCE ids RESTART WITH 100");
+  generate_values(peer_, 1);
+  EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("COMMIT"));
 }
 
 TEST_F(SequenceCacheTest, BlockAllocationSkipsAnOutdatedRangeOfItsOwnTransaction) {
@@ -85,11 +215,12 @@ TEST_F(SequenceCacheTest, BlockAllocationSkipsAnOutdatedRangeOfItsOwnTransaction
 }
 
 TEST_F(SequenceCacheTest, RetryOfABlockAllocationSucceedsOnABusySequence) {
+  create_orders();
   for (const std::string_view response : {"ERROR 40001", "SELECT 1"}) {
     session_.run_statements("BEGIN");
     generate_values(session_, 4);
     generate_values(peer_, 30);
-    session_.run_statements("SELECT nextval('ids')");
+    insert_orders(session_, 1);
     EXPECT_EQ(session_.execute_query("SELECT setval('ids', currval('ids') + 3)").back(), response);
     session_.run_statements("ROLLBACK");
   }
@@ -139,12 +270,12 @@ class ReplacedSequenceTest : public SequenceCacheTest {
     generate_values(session_, 4);
   }
 
-  static std::string format_migration(std::string_view statement = "") {
+  [[nodiscard]] std::string format_migration(std::string_view statement = "") const {
     return fmt::format(
-        "SELECT nextval('ids'); {}; CREATE SEQUENCE new_ids; "
+        "{}; {}; CREATE SEQUENCE new_ids; "
         "ALTER TABLE events ALTER id SET DEFAULT nextval('new_ids'); "
         "SELECT setval('new_ids', currval('ids'))",
-        statement);
+        first_statement_, statement);
   }
 
   Transcript commit_migration(std::string_view statement = "") {
@@ -161,12 +292,24 @@ class ReplacedSequenceTest : public SequenceCacheTest {
     EXPECT_THAT(peer_.select_rows("SELECT nextval('new_ids') > max(id) FROM events"),
                 has_responses("t"));
   }
+
+  std::string first_statement_ = "SELECT nextval('ids')";
 };
 
+TEST_F(ReplacedSequenceTest, StartAtAnExplicitValueFollowsEveryInsert) {
+  insert_events();
+  ASSERT_THAT(commit_migration("ALTER SEQUENCE ids OWNED BY NONE"), has_responses("COMMIT"));
+  expect_unused_next_id();
+}
+
 TEST_F(ReplacedSequenceTest, StartAtAnOutdatedValueFailsOnce) {
-  for (const std::string_view response : {"ERROR 40001", "COMMIT"}) {
+  first_statement_ = "INSERT INTO events DEFAULT VALUES";
+  for (const std::string_view response : {"ERROR 40001", "SELECT 1"}) {
     insert_events();
-    ASSERT_EQ(commit_migration("ALTER SEQUENCE ids OWNED BY NONE").back(), response);
+    session_.run_statements("BEGIN");
+    ASSERT_EQ(session_.execute_query(format_migration("ALTER SEQUENCE ids OWNED BY NONE")).back(),
+              response);
+    session_.run_statements("COMMIT");
   }
   expect_unused_next_id();
 }
