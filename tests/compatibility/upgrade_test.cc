@@ -43,17 +43,21 @@ class UpgradeTest : public testing::TestWithParam<const char*> {
     }));
   }
 
-  void expect_released_results() {
+  void expect_script_output(const std::string& script_name, const std::string& output_name) {
     const TemporaryDirectory directory;
-    const std::filesystem::path output_file = directory.get_path() / "queries.out";
-    const std::filesystem::path script = QUORATE_FIXTURE_DIRECTORY "/queries.sql";
+    const std::filesystem::path output_file = directory.get_path() / output_name;
+    const auto script = std::filesystem::path(QUORATE_FIXTURE_DIRECTORY) / script_name;
     const testing::AssertionResult psql =
         run_to_success({"psql", cluster_.get_dsn(0), "--no-psqlrc", "--quiet", "--no-align",
                         "--tuples-only", "--file", script, "--output", output_file});
     ASSERT_TRUE(psql);
     EXPECT_EQ(read_whole_file(output_file).value(),
-              read_whole_file(get_fixture_path("queries.out")).value())
+              read_whole_file(get_fixture_path(output_name)).value())
         << psql.message();
+  }
+
+  void expect_released_results() {
+    ASSERT_NO_FATAL_FAILURE(expect_script_output("queries.sql", "queries.out"));
     SqlClient clerk(cluster_.get_dsn(1) + " user=clerk password='clerk password'");
     EXPECT_EQ(clerk.execute("SELECT count(*) FROM events"), "4");
   }
@@ -152,6 +156,16 @@ TEST_P(RepositoryWithoutEpochIdsTest, FirstBackupAfterTheUpgradeIsFull) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Releases, RepositoryWithoutEpochIdsTest, testing::Values("9e4685c"));
+
+using ReleasedCatalogTest = UpgradeTest;
+
+// See catalog.sql.
+TEST_P(ReleasedCatalogTest, KeepsEveryKindOfRecord) {
+  ASSERT_NO_FATAL_FAILURE(start_released_cluster("catalog_cluster.tar.xz"));
+  expect_script_output("catalog_queries.sql", "catalog.out");
+}
+
+INSTANTIATE_TEST_SUITE_P(Releases, ReleasedCatalogTest, testing::Values("ef5b437"));
 
 using ReleasedViewTest = UpgradeTest;
 
