@@ -1,7 +1,7 @@
 # Open leads
 
 These are suspicions of independent model testers, and have no script. Some may have been fixed with a
-related bug. The confirmed open bugs are the README's [known issues](../README.md#known-issues).
+related bug. The confirmed open bugs are the [known issues](../docs/known-issues.md).
 
 ## Leads at commit `9e4685c`
 

@@ -1,4 +1,4 @@
-# Each script shows one of the README's known issues, and is an expected failure: it must report its
+# Each script shows a bug of docs/known-issues.md, and is an expected failure: it must report its
 # bug. Once that is fixed, the script moves to tests/regressions.
 file(GLOB scripts CONFIGURE_DEPENDS *.py)
 foreach(script IN LISTS scripts)
