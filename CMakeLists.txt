@@ -48,4 +48,5 @@ include(cmake/packaging.cmake)
 enable_testing()
 add_subdirectory(tests)
 
+include(cmake/one_definition.cmake)
 include(cmake/precompiled_headers.cmake)

@@ -69,7 +69,7 @@ std::optional<std::string> find_readable_key(rocksdb::SstFileReader& table,
 
 std::vector<KeyInterval> salvage_table(const rocksdb::Options& options,
                                        const std::filesystem::path& path,
-                                       const KeyInterval& key_bounds, EntryVisitor visit) {
+                                       const KeyInterval& key_bounds, KeyValueVisitor visit) {
   // Without a filter policy, a damaged filter does not matter.
   rocksdb::Options reader_options = options;
   reader_options.table_factory.reset(rocksdb::NewBlockBasedTableFactory());

@@ -9,12 +9,12 @@
 
 namespace quorate {
 
-using EntryVisitor = absl::FunctionRef<void(std::string_view key, std::string_view value)>;
+using KeyValueVisitor = absl::FunctionRef<void(std::string_view key, std::string_view value)>;
 
 // Visits the readable entries of a table file in ascending order, skipping its damaged blocks.
 // Returns the parts of key_bounds, which encloses the keys of the file, that could not be read.
 std::vector<KeyInterval> salvage_table(const rocksdb::Options& options,
                                        const std::filesystem::path& path,
-                                       const KeyInterval& key_bounds, EntryVisitor visit);
+                                       const KeyInterval& key_bounds, KeyValueVisitor visit);
 
 }  // namespace quorate
