@@ -66,7 +66,7 @@ Result<void> CommandLoop::serve_message(Message message) {
 
 Result<void> CommandLoop::serve_query(std::string_view body) {
   Result<std::string_view> sql = decode_query(body);
-  TRY(report_outcome(sql ? session_.execute_query(*sql) : reject_message(std::move(sql.error()))));
+  TRY(report_outcome(sql ? session_.execute_query(*sql) : reject_message(sql.error())));
   copy_transfer_.take_copy_in_state();
   return send_ready_for_query();
 }
