@@ -92,18 +92,23 @@ class DelimitedReader final : public RecordReader {
   CopyField take_escaped_field(std::string_view& input) {
     const std::string_view original_input = input;
     const std::size_t start = decoded_.size();
+    // A backslash at the end of the data is not part of the field.
+    std::size_t ignored_size = 0;
     while (!input.empty() && input.front() != options_.delimiter) {
       yield_in_large_value(input.size());
       const char byte = input.front();
       input.remove_prefix(1);
       if (byte != '\\') {
         decoded_.push_back(byte);
-      } else if (!input.empty()) {
+      } else if (input.empty()) {
+        ignored_size = 1;
+      } else {
         decoded_.push_back(take_escape_sequence(input));
       }
     }
     // The null string is compared before decoding, so that "\\N" is not NULL.
-    const std::string_view field = original_input.substr(0, original_input.size() - input.size());
+    const std::string_view field =
+        original_input.substr(0, original_input.size() - input.size() - ignored_size);
     return field == options_.null_string ? CopyField() : std::string_view(decoded_).substr(start);
   }
 

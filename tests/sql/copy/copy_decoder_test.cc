@@ -90,6 +90,11 @@ TEST(CopyDecoderTest, ReadsFilesAsEditorsSaveThem) {
   }
 }
 
+TEST(CopyDecoderTest, BackslashAtTheEndOfTheDataDoesNotHideANull) {
+  EXPECT_EQ(describe_outcome(decode_rows("a\t\\N\\", kText)),
+            describe_outcome(Rows{{"a", std::nullopt}}));
+}
+
 TEST(CopyDecoderTest, ErrorsNameTheCauseLineAndColumn) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"\"a\nb\",1\nc,x\n", "| COPY parcels, line 3, column id: \"x\""},
