@@ -19,4 +19,4 @@ None was attempted. That fix is kept, because node's `pg-cursor` needs it.
 
 ## Test
 
-`tests/known_issues/late_statement_description_differs_from_rows.py` is expected to fail.
+[Fixed later](cursors-refuse-early-rows.md): `tests/regressions/late_statement_description_differs_from_rows.py`.

@@ -25,4 +25,4 @@ None.
 
 ## Test
 
-`tests/known_issues/locking_cursor_returns_updated_row.py`, an expected failure.
+[Fixed later](cursors-refuse-early-rows.md): `tests/regressions/locking_cursor_returns_updated_row.py`.

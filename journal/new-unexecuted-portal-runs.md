@@ -39,4 +39,4 @@ to a newer snapshot.
 
 `UnfetchedPortalTest`, `tests/regressions/unexecuted_portal_runs_at_next_write.py` and
 `tests/regressions/unfetched_cursor_runs_at_next_write.py`.
-`tests/known_issues/locking_cursor_runs_at_next_write.py` shows what remains.
+The remaining cases were [fixed later](cursors-refuse-early-rows.md).

@@ -191,14 +191,21 @@ using Implementation = std::function<Result<Value>(SessionContext&, Arguments)>;
 SystemFunction make_function(std::string name, std::initializer_list<TypeId> argument_types,
                              TypeId result_type, Implementation implementation,
                              Behavior behavior = Behavior::kStable) {
-  SystemFunction function{
-      .name = std::move(name),
-      .result_type = {result_type},
-      .is_volatile = behavior != Behavior::kStable,
-      .is_writing = behavior == Behavior::kWriting,
-      .evaluate = [call = std::move(implementation)](StatementContext& context, Arguments values) {
-        return call(static_cast<SessionContext&>(context), values);
-      }};
+  SystemFunction function{.name = std::move(name),
+                          .result_type = {result_type},
+                          .is_volatile = behavior != Behavior::kStable,
+                          .is_writing = behavior == Behavior::kWriting,
+                          .evaluate = [call = std::move(implementation), behavior](
+                                          StatementContext& context, Arguments values) {
+                            auto& session = static_cast<SessionContext&>(context);
+                            if (behavior == Behavior::kStable || !session.is_reading_portal)
+                              return call(session, values);
+                            // An effect applies to the current definition of a sequence, not that
+                            // of the DECLARE.
+                            const ContextScope scope(context, *context.transaction,
+                                                     *session.get_catalog());
+                            return call(session, values);
+                          }};
   for (const TypeId type : argument_types) {
     function.argument_types.push_back({type});
   }

@@ -115,6 +115,8 @@ class StatementContext {
   std::vector<LockedRow>* locked_rows = nullptr;
   // Set while the session drains them.
   bool is_enforcing_foreign_keys = false;
+  // Set while a cursor computes rows that have not been fetched, and so may have no side effect.
+  bool is_reading_ahead = false;
   bool has_sequence_values = false;
   // See StoredSqlScope.
   bool is_binding_stored_sql = false;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <cstddef>
@@ -11,24 +12,33 @@
 namespace quorate {
 
 // The rows that the current transaction has inserted or updated, as hashes. An update of such a
-// row checks its foreign keys even if it does not change them (see sql/table/foreign_key.h), so a
-// hash collision only adds a check.
+// row checks its foreign keys even if it does not change them (see sql/table/foreign_key.h), and
+// a locking cursor skips it. The hashes have 64 bits and a random seed.
 class WrittenRows {
  public:
-  // Bounds the memory of a bulk load. Beyond it, only the rows with a pending check are kept.
+  // Bounds the memory of a bulk load. Beyond it, only watched rows and those with a pending check
+  // are kept.
   static constexpr std::size_t kMaxCheckedRowCount = 65'536;
 
   void add_row(ObjectId table_id, std::string_view row_key, bool has_pending_check = false) {
-    if (has_pending_check || hashes_.size() < kMaxCheckedRowCount) {
-      hashes_.push_back(hash_row(table_id, row_key));
-    }
+    const bool is_needed = has_pending_check || hashes_.size() < kMaxCheckedRowCount;
+    if (!is_needed && watched_hashes_.empty()) return;
+    const std::size_t hash = hash_row(table_id, row_key);
+    if (is_needed || watched_hashes_.contains(hash)) hashes_.push_back(hash);
   }
 
-  [[nodiscard]] bool has_row(ObjectId table_id, std::string_view row_key) {
+  void watch_row(ObjectId table_id, std::string_view row_key) {
+    watched_hashes_.insert(hash_row(table_id, row_key));
+  }
+
+  // Ignores the writes before the one at which get_write_count returned first_write_index.
+  [[nodiscard]] bool has_row(ObjectId table_id, std::string_view row_key,
+                             std::size_t first_write_index = 0) {
     for (; indexed_count_ < hashes_.size(); ++indexed_count_) {
-      index_.insert(hashes_[indexed_count_]);
+      index_[hashes_[indexed_count_]] = indexed_count_;
     }
-    return index_.contains(hash_row(table_id, row_key));
+    const auto entry = index_.find(hash_row(table_id, row_key));
+    return entry != index_.end() && entry->second >= first_write_index;
   }
 
   [[nodiscard]] std::size_t get_write_count() const { return hashes_.size(); }
@@ -43,6 +53,11 @@ class WrittenRows {
     indexed_count_ = 0;
   }
 
+  void clear() {
+    roll_back_to(0);
+    if (!watched_hashes_.empty()) watched_hashes_ = {};
+  }
+
  private:
   static std::size_t hash_row(ObjectId table_id, std::string_view row_key) {
     return absl::HashOf(table_id, row_key);
@@ -50,9 +65,11 @@ class WrittenRows {
 
   // In the order of the writes.
   std::vector<std::size_t> hashes_;
-  // The first indexed_count_ of them. Most transactions never search, and so never fill it.
-  absl::flat_hash_set<std::size_t> index_;
+  // The last position of each among the first indexed_count_. Most transactions never search, and
+  // so never fill it.
+  absl::flat_hash_map<std::size_t, std::size_t> index_;
   std::size_t indexed_count_ = 0;
+  absl::flat_hash_set<std::size_t> watched_hashes_;
 };
 
 }  // namespace quorate

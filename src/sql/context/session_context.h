@@ -130,6 +130,8 @@ class SessionContext final : public StatementContext {
   SequenceCache sequences{*this};
   TableFreezer freezer{*this};
   TransactionState transaction_state;
+  // Set while catalog can be the earlier one of a cursor, instead of get_catalog().
+  bool is_reading_portal = false;
   // See SessionOptions.
   const std::function<void(const Error&)> close_connection;
   std::function<std::vector<CursorDescription>()> list_cursors;

@@ -31,13 +31,14 @@ bool may_write(ParsedStatement& query, SessionContext& context) {
 
 Result<void> Batch::execute() {
   session_.context.sequences.begin_batch();
+  session_.transactions.update_statement_timestamp();
   for (std::size_t begin = 0; begin < step_count_;) {
     const Segment segment = find_segment(begin);
     is_standalone_ = segment.is_standalone;
     session_.context.transaction_state.has_only_queries = segment.has_only_queries;
     session_.context.transaction_state.is_single_query =
         segment.has_only_queries && segment.is_standalone && !has_further_query_;
-    session_.transactions.update_timestamps();
+    session_.transactions.begin_segment();
     if (segment.is_one_shot) {
       TRY(execute_one_shot(begin, segment.end));
       if (segment.end == step_count_) return {};
@@ -206,6 +207,7 @@ Result<void> Batch::commit_implicit_transaction() {
   if (!ends_transaction_ || session_.transactions.get_status() != TransactionStatus::kIdle) {
     return {};
   }
+  TRY(session_.executor.hold_cursors());
   return session_.transactions.commit();
 }
 

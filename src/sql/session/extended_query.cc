@@ -242,6 +242,10 @@ class ExtendedQuery final : public Batch {
     FormatList formats;
     if (request.target == RequestTarget::kStatement) {
       const auto statement = TRY(session_.statements.get_statement(request.name));
+      // The Bind of an unnamed statement can have planned it again, with other columns.
+      if (request.name.empty() && statement->get_parsed().is_query()) {
+        TRY(statement->get_current_plan(context_));
+      }
       sink_.add_parameter_description(statement->get_parameter_types());
       columns = session_.executor.describe_result(*statement);
     } else {
@@ -292,7 +296,7 @@ class ExtendedQuery final : public Batch {
                                          portal->tag->get_count(row_count));
       }
     }
-    if (!later_requests_.empty()) context_.evaluation.statement_timestamp = context_.read_clock();
+    if (!later_requests_.empty()) session_.transactions.update_statement_timestamp();
     return {};
   }
 

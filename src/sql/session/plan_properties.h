@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+#include <string>
 #include <vector>
 
 #include "sql/plan/plan.h"
@@ -8,6 +10,19 @@ namespace quorate {
 
 // Such a function can have a side effect, as nextval, set_config and pg_advisory_lock do.
 [[nodiscard]] bool calls_volatile_system_function(const Plan& plan);
+
+[[nodiscard]] bool calls_current_setting(const Plan& plan);
+
+// The settings on which the values of expressions can depend.
+struct SettingReads {
+  std::set<std::string> names;
+  // Any other setting can be read too.
+  bool has_computed_name = false;
+};
+
+[[nodiscard]] SettingReads list_setting_reads(const Plan& plan);
+// Covers only the expressions that an execution evaluates once for all its rows.
+[[nodiscard]] SettingReads list_cached_setting_reads(const Plan& plan);
 
 [[nodiscard]] bool scans_virtual_table(const Plan& plan);
 

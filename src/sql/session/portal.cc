@@ -51,6 +51,14 @@ std::vector<CursorDescription> PortalSet::list_cursors() const {
   return cursors;
 }
 
+std::vector<Portal*> PortalSet::list_holdable_portals() const {
+  std::vector<Portal*> portals;
+  for (const auto& [name, portal] : named_) {
+    if (portal->is_holdable) portals.push_back(portal.get());
+  }
+  return portals;
+}
+
 void PortalSet::close_portal(std::string_view name) {
   if (name.empty()) {
     unnamed_.rows.close();

@@ -78,6 +78,9 @@ class PortalSet {
 
   [[nodiscard]] std::vector<CursorDescription> list_cursors() const;
 
+  // Returns the cursors WITH HOLD of the current transaction.
+  [[nodiscard]] std::vector<Portal*> list_holdable_portals() const;
+
   void close_portal(std::string_view name);
   void close_named_portals();
 

@@ -6,6 +6,7 @@
 #include <functional>
 #include <string>
 
+#include "base/check.h"
 #include "base/codec.h"
 #include "runtime/time_slice.h"
 #include "sql/foreign_key/referential_actions.h"
@@ -23,6 +24,19 @@ std::size_t count_final_locks(const plan::Node& root) {
   }
   const auto* lock = node->get_if<plan::Lock>();
   return lock == nullptr ? 0 : lock->tables.size();
+}
+
+// PostgreSQL computes all rows of any other statement at its start.
+bool is_computed_by_fetch(const Plan& plan) {
+  return !plan.is_modifying && plan.explain_mode == ExplainMode::kNone;
+}
+
+ObjectId get_table_id(std::span<const TableSchema* const> tables, TreeId tree) {
+  const auto table = std::ranges::find_if(tables, [&](const TableSchema* candidate) {
+    return candidate->get_clustered_index().tree == tree;
+  });
+  CHECK(table != tables.end(), "a query has locked a row of a table that it does not scan");
+  return (*table)->id;
 }
 
 // Returns whether a failure with code leaves the transaction usable. The SQLSTATE classes are those
@@ -76,15 +90,37 @@ Result<std::optional<std::span<const Value>>> RowStream::read_row() {
   } else {
     execution_.reset();
   }
-  if (row) TRY(check_for_interrupt());
+  if (row) {
+    TRY(check_for_interrupt());
+    if (setting_dependencies_) TRY(setting_dependencies_->check_unchanged(context_->settings));
+  }
   if (digest_) add_to_digest(row);
   return row;
 }
 
+void RowStream::suspend_execution() {
+  if (!execution_ || setting_dependencies_ || !is_computed_by_fetch(execution_->get_plan())) return;
+  setting_dependencies_ = std::make_unique<SettingDependencies>();
+  setting_dependencies_->add_reads(list_cached_setting_reads(execution_->get_plan()),
+                                   context_->settings);
+}
+
 Result<void> RowStream::buffer_remaining_rows() {
   if (!execution_) return {};
+  if (const Plan& plan = execution_->get_plan(); is_computed_by_fetch(plan)) {
+    if (!setting_dependencies_) setting_dependencies_ = std::make_unique<SettingDependencies>();
+    setting_dependencies_->add_reads(list_setting_reads(plan), context_->settings);
+    context_->is_reading_ahead = true;
+  }
+  const absl::Cleanup allow_side_effects = [&] { context_->is_reading_ahead = false; };
+  return fill_buffer();
+}
+
+Result<void> RowStream::fill_buffer() {
   const ExecutionLease& execution = *execution_;
   const std::size_t final_lock_count = count_final_locks(execution.get_plan().query.root);
+  const std::vector<const TableSchema*> tables = list_scanned_tables(execution.get_plan());
+  locking_write_count_ = context_->written_rows.get_write_count();
   std::vector<LockedRow> locked_rows;
   context_->locked_rows = &locked_rows;
   const absl::Cleanup stop_collecting = [&] { context_->locked_rows = nullptr; };
@@ -98,9 +134,12 @@ Result<void> RowStream::buffer_remaining_rows() {
           sizeof(BufferedLock) + row.key.size() + value.value_or("").size();
       TRY(count_buffered_bytes(byte_count));
       TRY(buffer_->account.add_bytes(byte_count));
+      const ObjectId table_id = get_table_id(tables, row.tree);
+      context_->written_rows.watch_row(table_id, row.key);
       buffered_locks_.push_back({.row_index = buffer_->rows.get_row_count() - 1,
                                  .row = std::move(row),
                                  .stored_value = std::optional<std::string>(value),
+                                 .table_id = table_id,
                                  .is_skippable = index + final_lock_count >= locked_rows.size()});
     }
     locked_rows.clear();
@@ -115,8 +154,12 @@ Result<void> RowStream::buffer_remaining_rows() {
 }
 
 Result<void> RowStream::hold_remaining_rows() {
-  TRY(buffer_remaining_rows());
+  if (execution_) TRY(fill_buffer());
   if (buffered_error_) return Failure(*buffered_error_);
+  if (setting_dependencies_ && buffer_ && next_row_index_ < buffer_->rows.get_row_count()) {
+    TRY(setting_dependencies_->check_unchanged(context_->settings));
+  }
+  setting_dependencies_.reset();
   buffered_locks_.clear();
   return {};
 }
@@ -128,6 +171,7 @@ void RowStream::close() {
   next_row_index_ = 0;
   buffered_error_.reset();
   buffer_.reset();
+  setting_dependencies_.reset();
   buffered_locks_ = std::vector<BufferedLock>();
 }
 
@@ -166,7 +210,10 @@ Result<std::optional<std::span<const Value>>> RowStream::read_buffered_row() {
     bool is_skipped = false;
     for (const BufferedLock& lock :
          std::ranges::equal_range(buffered_locks_, next_row_index_, {}, &BufferedLock::row_index)) {
-      if (TRY(read_stored_value(lock.row)) == lock.stored_value) continue;
+      if (TRY(read_stored_value(lock.row)) == lock.stored_value &&
+          !context_->written_rows.has_row(lock.table_id, lock.row.key, locking_write_count_)) {
+        continue;
+      }
       if (!lock.is_skippable) {
         return make_error(
             ErrorCode::kFeatureNotSupported,

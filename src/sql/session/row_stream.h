@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "sql/context/session_context.h"
+#include "sql/session/setting_dependencies.h"
 #include "sql/spill/row_store.h"
 
 namespace quorate {
@@ -28,11 +29,16 @@ class RowStream {
   // Returns nullopt at the end. The row is valid until the next call.
   Result<std::optional<std::span<const Value>>> read_row();
 
+  // Call after a read_row if other statements can run before the next.
+  void suspend_execution();
+
   // Reads the rest of the query into the buffer, so that the transaction can change. A failure to
-  // compute a row is returned only by the read_row for that row.
+  // compute a row is returned only by the read_row for that row. A row that has a side effect is
+  // not computed, and fails with kFeatureNotSupported.
   Result<void> buffer_remaining_rows();
 
-  // Like buffer_remaining_rows, for rows that stay readable after the transaction has ended.
+  // Like buffer_remaining_rows, at the commit, for rows that stay readable after it. Includes those
+  // with side effects.
   Result<void> hold_remaining_rows();
 
   // Returns whether the stream depends on the transaction.
@@ -52,6 +58,7 @@ class RowStream {
     std::size_t row_index = 0;
     LockedRow row;
     std::optional<std::string> stored_value;
+    ObjectId table_id = 0;
     // Whether the result without the table row is the result without the buffered row.
     bool is_skippable = false;
   };
@@ -67,6 +74,7 @@ class RowStream {
     std::size_t total_bytes = 0;
   };
 
+  Result<void> fill_buffer();
   Result<void> check_for_interrupt();
   // Requires buffer_.
   Result<void> count_buffered_bytes(std::size_t byte_count);
@@ -87,6 +95,10 @@ class RowStream {
   std::unique_ptr<Buffer> buffer_;
   // In the order of row_index.
   std::vector<BufferedLock> buffered_locks_;
+  // WrittenRows::get_write_count when those were acquired.
+  std::size_t locking_write_count_ = 0;
+  // Null until the query is suspended or buffered.
+  std::unique_ptr<SettingDependencies> setting_dependencies_;
 
   std::shared_ptr<ResultDigest> digest_;
   // Set with digest_.

@@ -116,7 +116,8 @@ Result<bool> StatementExecutor::try_defer_portal(Portal& portal, bool may_change
   portal.columns = get_result_columns(portal.plan->plan);
   const Plan& plan = *portal.plan->plan;
   // A rollback to a later savepoint would release the row locks of a deferred query.
-  if (portal.plan->kind == StatementKind::kLocking || !calls_volatile_system_function(plan)) {
+  if (portal.plan->kind == StatementKind::kLocking ||
+      !(calls_volatile_system_function(plan) || calls_current_setting(plan))) {
     return false;
   }
   TRY(check_plan_privileges(context_, plan));
@@ -152,14 +153,40 @@ bool StatementExecutor::has_changed_table(const TableSchema* table) const {
 
 Result<void> StatementExecutor::read_portal(Portal& portal,
                                             absl::FunctionRef<Result<void>()> read) {
-  if (!portal.snapshot) return read();
-  const PortalSnapshot& snapshot = *portal.snapshot;
+  Result<void> result = portal.snapshot ? read_at_snapshot(portal, *portal.snapshot, read) : read();
+  portal.rows.suspend_execution();
+  // The commit discards a cursor whose fetch has failed.
+  if (!result) portal.is_holdable = false;
+  return result;
+}
+
+Result<void> StatementExecutor::hold_cursors() {
+  if (transactions_.get_status() == TransactionStatus::kFailed) return {};
+  const auto hold_cursor = [&](Portal& cursor) -> Result<void> {
+    if (!cursor.tag) cursor.tag = TRY(start_deferred_query(cursor));
+    TRY(read_portal(cursor, [&] { return cursor.rows.hold_remaining_rows(); }));
+    cursor.snapshot.reset();
+    return {};
+  };
+  for (Portal* cursor : portals_.list_holdable_portals()) {
+    if (Result<void> result = hold_cursor(*cursor); !result) {
+      transactions_.roll_back();
+      return result;
+    }
+  }
+  return {};
+}
+
+Result<void> StatementExecutor::read_at_snapshot(Portal& portal, const PortalSnapshot& snapshot,
+                                                 absl::FunctionRef<Result<void>()> read) {
   TRY(transactions_.acquire_snapshot());
   Transaction& transaction = snapshot.transaction ? *snapshot.transaction : *context_.transaction;
   const ContextScope scope(context_, transaction,
                            snapshot.catalog ? *snapshot.catalog : *context_.catalog);
   transaction.limit_visible_writes(snapshot.write_count);
+  context_.is_reading_portal = true;
   Result<void> result = read();
+  context_.is_reading_portal = false;
   transaction.limit_visible_writes(std::nullopt);
   // The portal can survive the ROLLBACK TO that follows.
   if (!result) {
@@ -270,10 +297,10 @@ Result<CommandTag> StatementExecutor::start_query(
   portal.confirms_empty_result = plan.command == QueryCommand::kSelect &&
                                  (kind == StatementKind::kLocking || plan.is_modifying);
   if (plan.explain_mode != ExplainMode::kNone) return CommandTag{.name = "EXPLAIN"};
-  return CommandTag{.name = kQueryTags[static_cast<std::size_t>(plan.command)],
-                    .count = plan.command == QueryCommand::kSelect ? CommandTag::Count::kSentRows
-                                                                   : CommandTag::Count::kFixed,
-                    .fixed_count = portal.rows.get_changed_row_count()};
+  return CommandTag{
+      .name = kQueryTags[static_cast<std::size_t>(plan.command)],
+      .count = plan.returns_rows ? CommandTag::Count::kSentRows : CommandTag::Count::kFixed,
+      .fixed_count = portal.rows.get_changed_row_count()};
 }
 
 Result<CommandTag> StatementExecutor::execute_copy(const ast::CopyStatement& statement,

@@ -34,8 +34,8 @@ class StatementExecutor {
   // statement to start must be that of portal.
   Result<void> plan_portal(Portal& portal);
 
-  // Call at the Bind or DECLARE of a query. If it can have side effects, only takes its snapshot
-  // and returns true. Each later fetch then reads the state at this call.
+  // Call at the Bind or DECLARE of a query. If it can have side effects or reads a setting, only
+  // takes its snapshot and returns true. Each later fetch then reads the state at this call.
   Result<bool> try_defer_portal(Portal& portal, bool may_change_columns = false);
 
   // Executes the statement of portal, up to its first row. is_standalone says that the statement is
@@ -47,6 +47,10 @@ class StatementExecutor {
 
   void send_completion(const CommandTag& tag, std::uint64_t sent_row_count);
 
+  // Call before a commit. Computes the remaining rows of each cursor WITH HOLD. A failure rolls the
+  // transaction back.
+  Result<void> hold_cursors();
+
  private:
   Result<CommandTag> start_query(const std::shared_ptr<PreparedStatement>& statement,
                                  std::span<const Value> parameters, Portal& portal);
@@ -55,6 +59,8 @@ class StatementExecutor {
   [[nodiscard]] bool has_changed_table(const TableSchema* table) const;
   // Calls read, with the state of portal.snapshot in the context if there is one.
   Result<void> read_portal(Portal& portal, absl::FunctionRef<Result<void>()> read);
+  Result<void> read_at_snapshot(Portal& portal, const PortalSnapshot& snapshot,
+                                absl::FunctionRef<Result<void>()> read);
   Result<CommandTag> execute_copy(const ast::CopyStatement& statement, const Portal& portal);
   Result<std::uint64_t> execute_copy_in(const ast::CopyStatement& statement, const Portal& portal);
   Result<void> prepare_write(std::string_view command, StatementKind kind = StatementKind::kWrite);

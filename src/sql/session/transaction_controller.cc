@@ -77,8 +77,11 @@ TransactionController::~TransactionController() {
   discard_transaction();
 }
 
-void TransactionController::update_timestamps() {
+void TransactionController::update_statement_timestamp() {
   context_.evaluation.statement_timestamp = read_relayed_clock(context_);
+}
+
+void TransactionController::begin_segment() {
   state_.execution.newest_catalog.reset();
   if (std::exchange(state_.has_timestamp, true)) return;
   context_.evaluation.transaction_timestamp = context_.evaluation.statement_timestamp;
@@ -503,7 +506,7 @@ void TransactionController::restore_catalog(const std::shared_ptr<const Catalog>
 void TransactionController::detach_transaction() {
   portals_.close_running_portals();
   context_.foreign_key_events.clear();
-  context_.written_rows.roll_back_to(0);
+  context_.written_rows.clear();
   context_.used_trees.clear();
   context_.transaction = nullptr;
 }

@@ -31,9 +31,11 @@ class TransactionController {
             state_.execution.kind == ExecutionKind::kInteractive);
   }
 
-  // Sets the statement timestamp, and for a new transaction the transaction timestamp. Suspends the
-  // fiber after a forward step of the clock.
-  void update_timestamps();
+  // Suspends the fiber after a forward step of the clock.
+  void update_statement_timestamp();
+
+  // Call before each Batch::Segment. A new transaction gets the statement timestamp as its own.
+  void begin_segment();
 
   // Makes the transaction interactive, unless it has a snapshot.
   Result<void> acquire_snapshot();

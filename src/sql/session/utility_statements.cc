@@ -57,6 +57,7 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::BeginTransactio
 
 Result<CommandTag> StatementExecutor::execute_utility(const ast::EndTransaction& statement,
                                                       Portal& /*portal*/) {
+  if (statement.commits) TRY(hold_cursors());
   return CommandTag{TRY(transactions_.end_block(statement)) ? "COMMIT" : "ROLLBACK"};
 }
 
@@ -226,14 +227,10 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::DeclareCursor& 
       TRY(portals_.create_portal(statement.name, portal.statement));
   cursor->creation_time = context_.evaluation.statement_timestamp;
   cursor->parameters = portal.parameters;
-  if (statement.is_holdable) TRY(plan_portal(*cursor));
-  if (statement.is_holdable || !TRY(try_defer_portal(*cursor, /*may_change_columns=*/true))) {
+  if (!TRY(try_defer_portal(*cursor, /*may_change_columns=*/true))) {
     cursor->tag = TRY(start_query(cursor->statement, cursor->parameters, *cursor));
   }
-  if (statement.is_holdable) {
-    TRY(cursor->rows.hold_remaining_rows());
-    cursor->is_holdable = true;
-  }
+  cursor->is_holdable = statement.is_holdable;
   return CommandTag{"DECLARE CURSOR"};
 }
 
@@ -256,7 +253,8 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::Fetch& statemen
     }
     return {};
   }));
-  return make_counted_tag(statement.is_move ? "MOVE" : "FETCH", row_count);
+  return statement.is_move ? make_counted_tag("MOVE", row_count)
+                           : CommandTag{.name = "FETCH", .count = CommandTag::Count::kSentRows};
 }
 
 Result<CommandTag> StatementExecutor::execute_utility(const ast::CloseCursor& statement,

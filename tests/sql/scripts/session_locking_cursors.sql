@@ -30,3 +30,20 @@ FETCH limited;
 FETCH limited;
 
 ROLLBACK;
+
+-- An update to the same values counts as a change, unless it precedes the cursor or is undone.
+BEGIN;
+UPDATE crate SET shelf = shelf WHERE id <= 2;
+DECLARE unchanged CURSOR FOR SELECT id FROM crate ORDER BY id FOR UPDATE;
+UPDATE crate SET shelf = shelf WHERE id = 2;
+UPDATE crate SET id = id WHERE id = 3;
+DELETE FROM crate WHERE id = 4;
+INSERT INTO crate VALUES (4, 6);
+SAVEPOINT before_update;
+UPDATE crate SET shelf = shelf WHERE id = 5;
+ROLLBACK TO before_update;
+-- More rows than WrittenRows::kMaxCheckedRowCount.
+INSERT INTO crate SELECT g, 0 FROM generate_series(100, 70000) g;
+INSERT INTO crate VALUES (6, 4) ON CONFLICT (id) DO UPDATE SET shelf = 4;
+FETCH ALL unchanged;
+ROLLBACK;

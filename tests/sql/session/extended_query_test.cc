@@ -234,6 +234,33 @@ TEST_F(ExtendedQueryTest, DiscardAllMustBeAloneInItsTransaction) {
   EXPECT_EQ(session_.execute_batch(requests_).back(), "ERROR 25001");
 }
 
+TEST_F(ExtendedQueryTest, StatementsOfOneQueryMessageShareTheirTimestamp) {
+  session_.on_command_complete = [&](const Transcript&) {
+    loop_.advance(std::chrono::milliseconds(1));
+  };
+  session_.run_statements("BEGIN; TABLE parcels");
+  const Transcript responses = session_.execute_query(
+      "SELECT statement_timestamp(); SELECT statement_timestamp(); COMMIT; SELECT now()");
+  EXPECT_THAT(responses, has_responses(responses.at(0), "SELECT 1", responses.at(0), "SELECT 1",
+                                       "COMMIT", responses.at(0), "SELECT 1"));
+}
+
+TEST_F(ExtendedQueryTest, FinishedPortalReportsNoFurtherRows) {
+  add_statement("INSERT INTO parcels VALUES (1), (2) RETURNING id");
+  requests_.emplace_back(ExecuteRequest{});
+  EXPECT_THAT(session_.execute_batch(requests_),
+              has_responses("ParseComplete", "ParseComplete", "BindComplete", "1", "2",
+                            "INSERT 0 2", "INSERT 0 0"));
+}
+
+TEST_F(ExtendedQueryTest, DescriptionOfAnUnnamedStatementIsNeverOutdated) {
+  session_.execute_batch({ParseRequest{.sql = "TABLE parcels"}});
+  peer_.run_statements("ALTER TABLE parcels ADD note text");
+  EXPECT_THAT(session_.execute_batch({ParseRequest{.statement_name = "other", .sql = "SELECT"},
+                                      DescribeRequest{RequestTarget::kStatement, ""}}),
+              has_responses("ParseComplete", "ERROR 0A000"));
+}
+
 TEST_F(ExtendedQueryTest, StatementTimestampAdvancesWithinAPipeline) {
   writer_.repeats_one_shot_bodies = true;
   session_.on_command_complete = [&](const Transcript&) {

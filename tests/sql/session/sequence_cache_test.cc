@@ -343,6 +343,7 @@ TEST_F(SequenceCacheTest, UnknownOutcomeOfAReservationIsNotThatOfItsTransaction)
     return envelope.get_if<AppendRequest>() == nullptr;
   });
   EXPECT_THAT(session_.execute_query("SELECT nextval('ids')"), has_responses("ERROR 57P03"));
+  EXPECT_THAT(session_.last_error.message, testing::Not(testing::HasSubstr("unknown")));
   cluster.remove_filter(filter);
 }
 

@@ -2,8 +2,6 @@
 
 The client sends Parse, Bind, Describe (portal) and Flush, and then Describe (statement), Execute
 and Sync. An error is accepted. --control describes the portal both times.
-
-Depends on timing.
 """
 import argparse
 import os
