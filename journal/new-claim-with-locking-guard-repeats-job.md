@@ -16,6 +16,8 @@ The `EXISTS` counted as a [repeated claim](new-correlated-claim-exceeds-limit.md
 
 An `EXISTS` returns no row, so it does not count.
 
+With [single evaluation](single-evaluation.md), the statement fails with `0A000` instead.
+
 ## Cost
 
 None.

@@ -18,7 +18,9 @@ Such a plan reads all its rows before the first change. A subquery that refers t
 limit, as in PostgreSQL.
 
 Report `claim-fixes` showed the same for a claim that is the hash key of a second join, which now counts too. It also saw a claim in the
-`FROM` of an `EXISTS` exceed its limit. No fix was attempted for that, and `tests/known_issues/claim_inside_exists_exceeds_limit.py` is expected to fail.
+`FROM` of an `EXISTS` exceed its limit.
+
+[Single evaluation](single-evaluation.md) has replaced this fix, and covers that case too.
 
 ## Cost
 

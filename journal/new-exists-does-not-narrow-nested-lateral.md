@@ -1,4 +1,4 @@
-# An `EXISTS` does not narrow a nested `LATERAL` item (open)
+# An `EXISTS` does not narrow a nested `LATERAL` item
 
 ## Found by
 
@@ -15,8 +15,9 @@ the item's own join, not with every input that is written before it.
 
 ## Fix
 
-None was attempted. That fix is kept, because without it a `DELETE` can empty its table.
+`follows_volatile_lateral` is deleted, because [the item now runs once for each driving row](single-evaluation.md) in any join order.
+The planner also flattens `a, b JOIN LATERAL c` into one chain, so that the same holds for a `LEFT JOIN`.
 
 ## Test
 
-`tests/known_issues/exists_does_not_narrow_nested_lateral.py` is expected to fail.
+`tests/regressions/exists_does_not_narrow_nested_lateral.py`

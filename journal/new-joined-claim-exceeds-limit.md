@@ -16,6 +16,8 @@ The join became the inner input of a nested loop, and [each restart returned fur
 
 An input with a claim counts as volatile, so it is read once and hashed.
 
+The result now rests on [single evaluation](single-evaluation.md) instead of the join order.
+
 ## Cost
 
 The outer rows cannot narrow such an input through an index.

@@ -21,6 +21,8 @@ is joined before it, unless it has at most one matching row. The target counts a
 
 Reading the whole join before the first change was rejected: two workers of one depot would then get the same job.
 
+The result now rests on [single evaluation](single-evaluation.md) instead of the join order.
+
 ## Cost
 
 A later join no longer narrows the rows for which such an item runs, unless it is by a unique key. The statement can then take

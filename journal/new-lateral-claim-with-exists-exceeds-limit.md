@@ -16,6 +16,8 @@ The keys of the `EXISTS` became the first input of the join, so [the claim](new-
 
 Beside a volatile lateral input, `EXISTS` and `IN` become inner joins only if they read inputs that are written before it.
 
+The result now rests on [single evaluation](single-evaluation.md) instead of the join order.
+
 ## Cost
 
 A condition on a later input no longer narrows the rows for which the lateral input runs.

@@ -1,9 +1,13 @@
 """A claim by primary key, beside a locking EXISTS, starts two jobs for six workers.
 
+The second worker of a depot meets the changed job of the first, so the statement must fail
+with 0A000 and change nothing.
+
 One connection, no fault. --control omits the EXISTS, which is always true.
 """
 import argparse
 
+import psycopg
 from harness import BugFound, run_reproduction, start_cluster
 
 SETUP = """
@@ -22,14 +26,19 @@ TRIGGER = """
         SELECT FROM jobs WHERE depot_id = workers.depot_id AND state = 'ready'
         LIMIT 1 FOR UPDATE SKIP LOCKED)"""
 QUERY = "SELECT count(*) FROM jobs WHERE state = 'running'"
-EXPECTED_COUNT = 6
+EXPECTED_COUNT = 0
 
 
 def reproduce_bug(options: argparse.Namespace) -> None:
     with start_cluster(options, "--writers", 2) as cluster:
         connection = cluster.open_connection()
         connection.execute(SETUP)
-        connection.execute(STATEMENT.format(trigger="" if options.control else TRIGGER))
+        try:
+            connection.execute(STATEMENT.format(trigger="" if options.control else TRIGGER))
+        except psycopg.errors.FeatureNotSupported:
+            pass
+        else:
+            raise BugFound("expected 0A000, but the statement succeeded")
         (row_count,) = cluster.open_connection(1).execute(QUERY).fetchone()
         if row_count != EXPECTED_COUNT:
             raise BugFound(f"expected {EXPECTED_COUNT} from {QUERY!r}, got {row_count}")

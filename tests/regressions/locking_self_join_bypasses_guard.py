@@ -1,9 +1,13 @@
 """Beside a locking self-join, a locking EXISTS guard lets an UPDATE change the last row too.
 
+The guard of the second doctor meets the changed row of the first, so the statement must fail
+with 0A000 and change nothing.
+
 One connection, no fault. --control omits the locking clause of the self-join.
 """
 import argparse
 
+import psycopg
 from harness import BugFound, run_reproduction, start_cluster
 
 SETUP = """
@@ -19,14 +23,19 @@ STATEMENT = """
         FOR UPDATE)"""
 TRIGGER = "FOR UPDATE"
 QUERY = "SELECT count(*) FROM doctors WHERE shift_id = 1 AND is_on_call"
-EXPECTED_COUNT = 1
+EXPECTED_COUNT = 3
 
 
 def reproduce_bug(options: argparse.Namespace) -> None:
     with start_cluster(options, "--writers", 2) as cluster:
         connection = cluster.open_connection()
         connection.execute(SETUP)
-        connection.execute(STATEMENT.format(trigger="" if options.control else TRIGGER))
+        try:
+            connection.execute(STATEMENT.format(trigger="" if options.control else TRIGGER))
+        except psycopg.errors.FeatureNotSupported:
+            pass
+        else:
+            raise BugFound("expected 0A000, but the statement succeeded")
         (row_count,) = cluster.open_connection(1).execute(QUERY).fetchone()
         if row_count != EXPECTED_COUNT:
             raise BugFound(f"expected {EXPECTED_COUNT} from {QUERY!r}, got {row_count}")

@@ -189,6 +189,24 @@ Result<void> unify_outer_elements(const Clause& clause, const Expression& subjec
   return {};
 }
 
+// PostgreSQL compares the subject with an array of the elements that read no column of their own
+// query, if they have a common type. Any other comparison must not return a set.
+Result<void> check_list_returns_no_set(const Clause& clause, const Expression& subject,
+                                       std::span<const Expression> list) {
+  if (clause.calls == nullptr || clause.calls->set_functions.empty()) return {};
+  std::vector<Expression> compared_elements(list.begin(), list.end());
+  std::vector<Expression> array_elements = plan::take_elements(
+      compared_elements,
+      [&](const Expression& element) { return is_free_of_own_columns(clause.scope, element); });
+  if (!find_list_type(subject, array_elements)) {
+    plan::append_elements(std::move(array_elements), compared_elements);
+  }
+  for (const Expression& element : compared_elements) {
+    TRY(check_returns_no_set(clause, element, "IN"));
+  }
+  return compared_elements.empty() ? Result<void>() : check_returns_no_set(clause, subject, "IN");
+}
+
 // The elements that read no column become one array, which an index can search for.
 Result<Expression> make_in_list(const Clause& clause, const Expression& subject,
                                 std::vector<Expression> list) {
@@ -297,15 +315,18 @@ Result<Expression> bind_in_list(const Clause& clause, const ast::Expression& sub
                                 std::span<const ast::Expression> list) {
   Row subject_row = TRY(bind_row(clause, subject));
   if (!subject.is(ast::Construct::kRow)) {
+    std::vector<Expression> elements = TRY(bind_expressions(clause, list));
+    TRY(check_list_returns_no_set(clause, subject_row[0], elements));
     return share_subject(std::move(subject_row[0]),
                          [&](const Expression& value) -> Result<Expression> {
-                           return make_in_list(clause, value, TRY(bind_expressions(clause, list)));
+                           return make_in_list(clause, value, std::move(elements));
                          });
   }
   std::vector<Expression> terms;
   for (const ast::Expression& element : list) {
     terms.push_back(
         TRY(compare_rows(clause.state, "=", subject_row, TRY(bind_other_row(clause, element)))));
+    TRY(check_returns_no_set(clause, terms.back(), "IN"));
   }
   return combine_terms(Construct::kOr, std::move(terms));
 }

@@ -382,9 +382,27 @@ Result<std::vector<Expression>> bind_expressions(const Clause& clause,
   return results;
 }
 
+Result<void> check_returns_no_set(const Clause& clause, const Expression& argument,
+                                  std::string_view construct) {
+  // Earlier releases stored views with such arguments.
+  if (clause.calls == nullptr || clause.calls->set_functions.empty() ||
+      clause.state.current_view != nullptr) {
+    return {};
+  }
+  const plan::SlotSet slots = get_read_slots(argument);
+  if (std::ranges::none_of(clause.calls->set_functions, [&](const plan::SetFunctionCall& call) {
+        return slots.contains(call.first_slot);
+      })) {
+    return {};
+  }
+  return make_error(ErrorCode::kDatatypeMismatch, "argument of {} must not return a set",
+                    construct);
+}
+
 Result<Expression> bind_condition(const Clause& clause, const ast::Expression& expression,
                                   std::string_view construct) {
   Expression condition = TRY(bind_expression(clause, expression));
+  TRY(check_returns_no_set(clause, condition, construct));
   if (condition.type.id == TypeId::kBool) return condition;
   return coerce_assignment(clause.state, std::move(condition), kBooleanType,
                            fmt::format("argument of {}", construct));

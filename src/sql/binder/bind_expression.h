@@ -34,6 +34,10 @@ Result<Expression> bind_expression(const Clause& clause, const ast::Expression& 
 Result<std::vector<Expression>> bind_expressions(const Clause& clause,
                                                  std::span<const ast::Expression> expressions);
 
+// Fails if argument, an argument of the boolean construct, reads a set-returning call.
+Result<void> check_returns_no_set(const Clause& clause, const Expression& argument,
+                                  std::string_view construct);
+
 // Binds an argument of construct that must be boolean.
 Result<Expression> bind_condition(const Clause& clause, const ast::Expression& expression,
                                   std::string_view construct);

@@ -209,8 +209,10 @@ class FromBinder {
   Result<BoundFrom> bind_derived_table(const ast::Query& query, const Scope& scope,
                                        const std::string& name) {
     const std::optional<RowLock> lock = find_row_lock(lock_request_, name);
+    const Slot first_slot = state_.get_next_slot();
     BoundFrom result = TRY(make_derived_table(
         state_, TRY(bind_query(state_, scope, query, {.inherited_lock = lock})), name));
+    state_.plan.derived_table_slots.push_back({first_slot, state_.get_next_slot()});
     result.is_locked = lock.has_value();
     return result;
   }

@@ -152,10 +152,11 @@ Result<const ScopeColumn*> resolve_column(const Scope& scope,
   if (!reference.table.empty()) {
     TRY(match_column(*TRY(resolve_table(scope, reference)), reference.column, match));
   } else {
-    for (const Scope* level = &scope; level != nullptr && match == nullptr; level = level->parent) {
+    for (const Scope* level = &scope; level != nullptr; level = level->parent) {
       for (const ScopeTable& table : level->tables) {
         if (!table.requires_qualifier) TRY(match_column(table, reference.column, match));
       }
+      if (match != nullptr && !level->shares_parent_level) break;
     }
   }
   if (match != nullptr) return match;

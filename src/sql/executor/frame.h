@@ -73,6 +73,10 @@ class Frame final : public ExpressionFrame {
   // The table id and stored key of each row with a deferred update or deletion, and the index id
   // and key of each row that was written to an arbiter of ON CONFLICT.
   std::optional<KeyTable> written_keys;
+  // The number of Modify nodes that have deferred a write and have not reached their end.
+  std::size_t running_modify_count = 0;
+  // The number of written_keys when running_modify_count last fell to 0.
+  std::size_t finished_key_count = 0;
 
  private:
   std::vector<std::unique_ptr<Subquery>> subqueries_;

@@ -17,6 +17,7 @@ class NestedLoopJoin final : public Operator {
 
   Result<void> open() override {
     matcher_.restart();
+    if (join_.closes_right_input) get_input(1).close();
     return get_input().open();
   }
 

@@ -59,6 +59,7 @@ class ModifyOperator final : public Operator {
       // changes the row. The first change is the only one.
       if (TRY(queue_.write_row(modify_.kind, old_row, new_row))) return true;
     }
+    queue_.finish_writes();
     return false;
   }
 
@@ -86,6 +87,7 @@ class UpsertOperator final : public Operator {
       TRY(check_not_null(*get_frame().context, table_, row));
       if (TRY(upsert_row(row))) return true;
     }
+    queue_.finish_writes();
     return false;
   }
 
@@ -103,7 +105,7 @@ class UpsertOperator final : public Operator {
       const std::optional<StoredRow> old_row =
           TRY(queue_.get_writer().find_conflicting_row(*get_frame().context, *arbiter, row));
       // A deferred change takes the old key away from its row.
-      if (!old_row || is_row_changed(get_frame(), table_, old_row->key)) continue;
+      if (!old_row || find_row_change(get_frame(), table_, old_row->key)) continue;
       if (clause_.updated_row) return update_row(*old_row, *clause_.updated_row);
       const std::string row_key(old_row->key);
       TRY(get_frame().context->transaction->record_key_conflict(arbiter->tree));

@@ -119,6 +119,8 @@ std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::SetOper
 std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::RecursiveUnion& operation);
 std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::With& with);
 std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::Lock& lock);
+std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::RowNumber& number);
+std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::Memoize& memoize);
 std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::Modify& modify);
 
 }  // namespace quorate::executor

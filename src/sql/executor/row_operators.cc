@@ -140,13 +140,9 @@ class LockOperator final : public Operator {
       : Operator(std::move(parts)), lock_(lock) {}
 
   Result<bool> advance() override {
-    // As in PostgreSQL, a row that another part of the statement has changed is skipped.
-    const auto is_changed = [&frame = get_frame()](const plan::LockedTable& locked) {
-      return is_row_changed(frame, *locked.table, frame.slots[locked.key_slot].get_string());
-    };
     do {
-      if (!TRY(get_input().advance())) return false;
-    } while (std::ranges::any_of(lock_.tables, is_changed) || !TRY(try_lock_rows()));
+      if (!TRY(advance_input())) return false;
+    } while (!TRY(check_own_changes()) || !TRY(try_lock_rows()));
     for (const plan::LockedTable& locked : lock_.tables) {
       const Value& key = get_frame().slots[locked.key_slot];
       TRY(get_frame().context->transaction->get(locked.table->get_clustered_index().tree,
@@ -176,6 +172,43 @@ class LockOperator final : public Operator {
   }
 
  private:
+  void release_resources() override { first_later_change_.reset(); }
+
+  [[nodiscard]] std::size_t get_change_count() const {
+    const std::optional<KeyTable>& keys = get_frame().written_keys;
+    return keys ? keys->get_key_count() : 0;
+  }
+
+  Result<bool> advance_input() {
+    if (!lock_.ignores_later_changes) return get_input().advance();
+    const std::size_t initial_change_count = get_change_count();
+    const bool has_row = TRY(get_input().advance());
+    // The changes of a common table that the input reads precede the lock, so none is ignored.
+    if (!first_later_change_ || get_change_count() != initial_change_count) {
+      first_later_change_ = get_change_count();
+    }
+    return has_row;
+  }
+
+  // PostgreSQL skips a row that the statement has changed. This returns false to do so if the
+  // Modify has finished. While it runs, the rows that it has changed so far depend on the plan.
+  [[nodiscard]] Result<bool> check_own_changes() const {
+    const Frame& frame = get_frame();
+    for (const auto& [table, key_slot, lock] : lock_.tables) {
+      const std::optional<std::size_t> change_index =
+          find_row_change(frame, *table, frame.slots[key_slot].get_string());
+      if (!change_index) continue;
+      if (*change_index < frame.finished_key_count) return false;
+      if (first_later_change_ && *change_index >= *first_later_change_) continue;
+      return make_error(ErrorCode::kFeatureNotSupported,
+                        "locking a row of \"{}\" that the same statement has changed is not "
+                        "supported; select all rows in one uncorrelated subquery, as in WHERE id "
+                        "IN (SELECT ... FOR UPDATE), or lock them in an earlier statement",
+                        table->name);
+    }
+    return true;
+  }
+
   // Returns false if the row is to be skipped.
   Result<bool> try_lock_rows() {
     for (const auto& [table, key_slot, lock] : lock_.tables) {
@@ -211,6 +244,29 @@ class LockOperator final : public Operator {
 
   const plan::Lock& lock_;
   std::size_t row_limit_ = SIZE_MAX;
+  // The changes from this index of Frame::written_keys on are ignored.
+  std::optional<std::size_t> first_later_change_;
+};
+
+class RowNumberOperator final : public Operator {
+ public:
+  RowNumberOperator(OperatorParts parts, const plan::RowNumber& number)
+      : Operator(std::move(parts)), slot_(number.slot) {}
+
+  Result<void> open() override {
+    row_count_ = 0;
+    return get_input().open();
+  }
+
+  Result<bool> advance() override {
+    if (!TRY(get_input().advance())) return false;
+    get_frame().slots[slot_] = Value::from_integer(++row_count_);
+    return true;
+  }
+
+ private:
+  Slot slot_;
+  std::int64_t row_count_ = 0;
 };
 
 }  // namespace
@@ -233,6 +289,10 @@ std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::Append&
 
 std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::Lock& lock) {
   return std::make_unique<LockOperator>(std::move(parts), lock);
+}
+
+std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::RowNumber& number) {
+  return std::make_unique<RowNumberOperator>(std::move(parts), number);
 }
 
 }  // namespace quorate::executor

@@ -319,6 +319,10 @@ std::unique_ptr<Operator> make_filtering_scan(Frame& frame, const plan::Node& ro
   if (scan == nullptr || !scan->index->is_clustered() || scan->is_point_lookup()) return nullptr;
   const auto conjuncts =
       filter != nullptr ? std::span(filter->conjuncts) : std::span<const Expression>();
+  // The scan stores the key after its filter stages, which is too late for a Memoize in a subquery.
+  plan::SlotSet read_slots;
+  add_read_slots(conjuncts, read_slots);
+  if (read_slots.contains(scan->get_key_slot())) return nullptr;
   return std::make_unique<TableScanOperator>(OperatorParts{.frame = frame}, *scan,
                                              plan_filter_stages(*scan, conjuncts), conjuncts);
 }

@@ -16,8 +16,10 @@ std::array<Value, 2> make_written_key(ObjectId owner_id, std::string_view key) {
   return {Value::from_integer(owner_id), Value::from_string(key)};
 }
 
-bool has_written_key(const Frame& frame, ObjectId owner_id, std::string_view key) {
-  return frame.written_keys && frame.written_keys->find_key(make_written_key(owner_id, key));
+std::optional<std::size_t> find_written_key(const Frame& frame, ObjectId owner_id,
+                                            std::string_view key) {
+  if (!frame.written_keys) return std::nullopt;
+  return frame.written_keys->find_key(make_written_key(owner_id, key));
 }
 
 // Returns false if frame already had the key.
@@ -30,8 +32,9 @@ Result<bool> add_written_key(Frame& frame, ObjectId owner_id, std::string_view k
 
 }  // namespace
 
-bool is_row_changed(const Frame& frame, const TableSchema& table, std::string_view row_key) {
-  return has_written_key(frame, table.id, row_key);
+std::optional<std::size_t> find_row_change(const Frame& frame, const TableSchema& table,
+                                           std::string_view row_key) {
+  return find_written_key(frame, table.id, row_key);
 }
 
 Result<void> flush_write_queues(Frame& frame) {
@@ -96,7 +99,7 @@ Result<bool> WriteQueue::is_key_written(const IndexSchema& arbiter, Row row) {
   return entry != arbiters_.end() &&
          TRY(entry->encoder.encode_key(*frame_.context, row, scratch_key_)) ==
              IndexEncoder::KeyKind::kNotNull &&
-         has_written_key(frame_, arbiter.id, scratch_key_);
+         find_written_key(frame_, arbiter.id, scratch_key_).has_value();
 }
 
 Result<void> WriteQueue::record_arbiter_keys(StoredRow old_row, Row new_row) {
@@ -125,6 +128,7 @@ Result<void> WriteQueue::defer_write(Kind kind, StoredRow old_row, Row new_row) 
                   Value::from_string(old_row.key), Value::from_string(old_row.value)};
   scratch_row_.insert(scratch_row_.end(), new_row.begin(), new_row.end());
   TRY(deferred_writes_.append_row(scratch_row_));
+  if (deferred_writes_.get_row_count() == 1) ++frame_.running_modify_count;
   std::vector<Frame::WriteRun>& runs = frame_.write_runs;
   if (runs.empty() || runs.back().queue != this) runs.push_back({.queue = this});
   runs.back().end_index = deferred_writes_.get_row_count();
@@ -136,6 +140,13 @@ Result<void> WriteQueue::apply_write(Kind kind, StoredRow old_row, Row new_row) 
   if (kind == Kind::kInsert) return writer_.insert_row(context, new_row);
   if (kind == Kind::kUpdate) return writer_.update_row(context, old_row, new_row);
   return writer_.delete_row(context, old_row);
+}
+
+void WriteQueue::finish_writes() {
+  if (deferred_writes_.get_row_count() == 0) return;
+  if (--frame_.running_modify_count == 0 && frame_.written_keys) {
+    frame_.finished_key_count = frame_.written_keys->get_key_count();
+  }
 }
 
 Result<void> WriteQueue::flush_writes(std::size_t end_index) {

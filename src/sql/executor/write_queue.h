@@ -9,9 +9,11 @@
 
 namespace quorate::executor {
 
-// Returns whether the statement has a deferred update or deletion of the row.
-[[nodiscard]] bool is_row_changed(const Frame& frame, const TableSchema& table,
-                                  std::string_view row_key);
+// Returns the index in Frame::written_keys of the statement's deferred update or deletion of the
+// row, if it has one.
+[[nodiscard]] std::optional<std::size_t> find_row_change(const Frame& frame,
+                                                         const TableSchema& table,
+                                                         std::string_view row_key);
 
 // Carries out the deferred writes of all queues, in the order in which the statement made them.
 Result<void> flush_write_queues(Frame& frame);
@@ -29,6 +31,9 @@ class WriteQueue {
   // Returns whether any part of the statement has written a row that has the key of row in arbiter,
   // an index of an ON CONFLICT clause. Omits the rows that DO NOTHING can find in the table.
   Result<bool> is_key_written(const IndexSchema& arbiter, Row row);
+
+  // Must be called once, when the Modify reaches the end of its input.
+  void finish_writes();
 
   // Carries out the deferred writes that precede end_index.
   Result<void> flush_writes(std::size_t end_index);

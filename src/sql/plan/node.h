@@ -163,6 +163,8 @@ struct Join {
   bool is_ordered = false;
   // The hash table stays valid when the join is restarted.
   bool is_right_invariant = false;
+  // The right input has a Memoize whose rows are discarded when the join is restarted.
+  bool closes_right_input = false;
   // The needed outputs of each input.
   std::vector<Slot> left_slots;
   std::vector<Slot> right_slots;
@@ -311,6 +313,27 @@ struct Lock {
   std::vector<LockedTable> tables;
   // The locking clause belongs to an enclosing query.
   bool is_inherited = false;
+
+  // Planned. All restarts count as one evaluation, which returns the rows that its consumers have
+  // changed since its first row.
+  bool ignores_later_changes = false;
+};
+
+// Numbers the rows of its input from each restart, which identifies rows that have no stored key.
+struct RowNumber {
+  Slot slot = 0;
+};
+
+// Runs its input once for each value of keys, and returns the stored rows at other restarts.
+struct Memoize {
+  // They identify one row of each FROM item that the input refers to.
+  std::vector<Column> keys;
+  // A claim is read to its end before its first row is returned, and is stored until the statement
+  // ends. Any other input is read on demand, and is stored until its Join is restarted.
+  bool is_claim = false;
+
+  // Planned.
+  std::vector<Slot> buffered_slots;
 };
 
 struct RowCheck {
@@ -355,9 +378,10 @@ struct Modify {
   bool is_deferred = true;
 };
 
-using Operation = std::variant<ValuesScan, TableScan, VirtualScan, FunctionScan, CommonTableScan,
-                               Filter, Project, Join, Aggregation, Distinct, Window, Sort, Limit,
-                               Append, Choice, SetOperation, RecursiveUnion, With, Lock, Modify>;
+using Operation =
+    std::variant<ValuesScan, TableScan, VirtualScan, FunctionScan, CommonTableScan, Filter, Project,
+                 Join, Aggregation, Distinct, Window, Sort, Limit, Append, Choice, SetOperation,
+                 RecursiveUnion, With, Lock, RowNumber, Memoize, Modify>;
 
 // A tree with value semantics. The operation is on the heap, because recursive passes hold many
 // nodes in each stack frame.

@@ -44,6 +44,12 @@ struct LiteralCast {
   Cast cast;
 };
 
+struct SlotRange {
+  Slot first_slot = 0;
+  // Exclusive.
+  Slot end_slot = 0;
+};
+
 }  // namespace plan
 
 // An immutable statement that any number of executions can share. It points into the Catalog that
@@ -78,6 +84,8 @@ struct Plan {
   // The planner leaves the entries that it has merged into other queries unplanned and unused.
   std::vector<plan::Query> subqueries;
   std::vector<plan::CommonTable> common_tables;
+  // The slots of each subquery and view in a FROM clause. A tree does not show these boundaries.
+  std::vector<plan::SlotRange> derived_table_slots;
   std::uint32_t slot_count = 0;
   std::uint32_t cached_value_count = 0;
 };

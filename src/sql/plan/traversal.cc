@@ -108,6 +108,7 @@ struct ReadSlotCollector : SlotCollector {
   void operator()(const SetOperation& operation) const { add(operation.columns); }
   void operator()(const RecursiveUnion& operation) const { add(operation.columns); }
   void operator()(const Lock& lock) const { add(lock.tables); }
+  void operator()(const Memoize& memoize) const { add(memoize.keys); }
   void operator()(const Modify& modify) const {
     if (modify.kind == Modify::Kind::kInsert) {
       add_range(modify.new_row.first_slot, modify.table->columns.size());
@@ -140,6 +141,7 @@ struct WrittenSlotCollector : SlotCollector {
   void operator()(const Aggregation& aggregation) const { add(aggregation.calls); }
   void operator()(const Window& window) const { add(window.calls); }
   void operator()(const RecursiveUnion& operation) const { add(operation.iteration_slot); }
+  void operator()(const RowNumber& number) const { add(number.slot); }
   void operator()(const Modify& modify) const {
     if (modify.kind == Modify::Kind::kDelete) return;
     const std::size_t column_count = modify.table->columns.size();
@@ -180,6 +182,12 @@ void visit_nodes(const Node& root, absl::FunctionRef<void(const Node&)> visit) {
   visit_nodes(remove_const(root), [&](Node& node) { visit(node); });
 }
 
+bool contains_node(const Node& root, absl::FunctionRef<bool(const Node&)> predicate) {
+  return predicate(root) || std::ranges::any_of(root.inputs, [&](const Node& input) {
+           return contains_node(input, predicate);
+         });
+}
+
 void add_read_slots(const Node& node, SlotSet& slots) {
   visit_expressions(node, [&](const Expression& expression) { add_read_slots(expression, slots); });
   add_column_slots(node, slots);
@@ -207,6 +215,12 @@ SlotSet get_outer_slots(const Node& root, std::span<const Expression> outputs) {
   std::ranges::set_difference(read_slots, get_written_slots(root),
                               std::inserter(outer_slots, outer_slots.end()));
   return outer_slots;
+}
+
+SlotSet get_used_slots(const Node& root) {
+  SlotSet slots = get_written_slots(root);
+  visit_nodes(root, [&](const Node& node) { add_read_slots(node, slots); });
+  return slots;
 }
 
 bool has_volatile_expression(const Node& root) {

@@ -5,6 +5,7 @@
 #include "sql/plan/traversal.h"
 #include "sql/planner/index_union.h"
 #include "sql/planner/leakproof.h"
+#include "sql/planner/single_evaluation.h"
 
 namespace quorate::planner {
 namespace {
@@ -78,6 +79,17 @@ Estimate estimate_view(const Node& root, const ConjunctList& conjuncts, const Or
   return estimate;
 }
 
+// Only the conditions that read no other input of a join move into root.
+Estimate estimate_repeatable_input(const Node& root, const ConjunctList& conjuncts,
+                                   const OrderRequest& order) {
+  const SlotSet slots = get_used_slots(root);
+  ConjunctList pushed;
+  std::ranges::copy_if(conjuncts, std::back_inserter(pushed), [&](const Expression* conjunct) {
+    return plan::is_subset(get_read_slots(*conjunct), slots);
+  });
+  return estimate_tree(root, std::move(pushed), order);
+}
+
 }  // namespace
 
 Estimate estimate_tree(const Node& root, ConjunctList conjuncts, const OrderRequest& order) {
@@ -85,6 +97,9 @@ Estimate estimate_tree(const Node& root, ConjunctList conjuncts, const OrderRequ
     const AccessPath path = choose_access_path(*scan, conjuncts, order);
     const std::optional<IndexUnion> searches = plan_index_union(*scan, conjuncts, order, path);
     return searches ? searches->estimate : path.estimate;
+  }
+  if (root.get_if<plan::RowNumber>() != nullptr || root.get_if<plan::Memoize>() != nullptr) {
+    return estimate_repeatable_input(root.inputs[0], conjuncts, order);
   }
   if (const auto* distinct = root.get_if<plan::Distinct>()) {
     SlotSet other_slots = get_written_slots(root);
@@ -123,7 +138,7 @@ JoinInput::JoinInput(Node root)
     : node(std::move(root)),
       written_slots(get_written_slots(node)),
       outer_slots(get_outer_slots(node)),
-      is_volatile(has_volatile_expression(node)) {}
+      is_volatile(has_volatile_expression(node) || has_memoized_claim(node)) {}
 
 std::optional<plan::JoinKey> find_join_key(const Expression& conjunct, const SlotSet& left_slots,
                                            const SlotSet& right_slots) {

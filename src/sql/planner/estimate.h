@@ -15,7 +15,7 @@ struct JoinInput {
   Node node;
   SlotSet written_slots;
   SlotSet outer_slots;
-  // A restart can return other rows.
+  // The tree has a volatile expression or a claim.
   bool is_volatile;
 };
 

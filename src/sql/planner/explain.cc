@@ -243,7 +243,6 @@ class OperationFormatter {
   }
 
   std::string operator()(const plan::Sort& sort) const {
-    if (sort.keys.empty()) return "Materialize";
     return (sort.is_first_key_ordered ? "Incremental Sort: " : "Sort: ") +
            format_list(sort.keys, [&](const plan::SortKey& key) {
              return format_.format_slot(key.column.slot) + (key.order.is_descending ? " DESC" : "");
@@ -262,6 +261,8 @@ class OperationFormatter {
   std::string operator()(const plan::RecursiveUnion& /*node*/) const { return "Recursive Union"; }
   std::string operator()(const plan::With& /*with*/) const { return "With"; }
   std::string operator()(const plan::Lock& /*lock*/) const { return "Lock Rows"; }
+  std::string operator()(const plan::RowNumber& /*number*/) const { return "Number Rows"; }
+  std::string operator()(const plan::Memoize& /*memoize*/) const { return "Memoize"; }
   std::string operator()(const plan::SetOperation& operation) const {
     return operation.is_intersect ? "Intersect" : "Except";
   }

@@ -33,6 +33,7 @@ const char* get_node_type(const plan::Node& node) {
           [](const plan::SetOperation&) { return "SetOp"; },
           [](const plan::RecursiveUnion&) { return "Recursive Union"; },
           [](const plan::Lock&) { return "LockRows"; },
+          [](const plan::Memoize&) { return "Memoize"; },
           [](const plan::Modify&) { return "ModifyTable"; },
           [](const auto&) { return "Result"; },
       },

@@ -23,6 +23,10 @@ class ColumnPruner {
   explicit ColumnPruner(SlotSet needed) : needed_(std::move(needed)) {}
 
   void prune_tree(Node& node) {
+    if (const auto* number = node.get_if<plan::RowNumber>();
+        number != nullptr && !needed_.contains(number->slot)) {
+      node = Node(std::move(node.inputs[0]));
+    }
     std::visit([&](auto& operation) { prune_operation(operation, node); }, node.get_operation());
     add_read_slots(node, needed_);
     if (node.get_if<plan::Choice>() != nullptr) {
@@ -94,6 +98,10 @@ class ColumnPruner {
 
   void prune_operation(plan::Distinct& distinct, Node& node) const {
     distinct.buffered_slots = list_needed_slots(node.inputs[0]);
+  }
+
+  void prune_operation(plan::Memoize& memoize, Node& node) const {
+    memoize.buffered_slots = list_needed_slots(node.inputs[0]);
   }
 
   void prune_operation(plan::Sort& sort, Node& node) const {

@@ -112,7 +112,8 @@ std::optional<IndexCondition> match_list(const TableScan& scan, const Expression
 }  // namespace
 
 bool reads_table(const TableScan& scan, const SlotSet& slots) {
-  return plan::has_slot_in_range(slots, scan.first_slot, scan.table->columns.size());
+  // The last slot is the stored key, which a Memoize in a subquery can read.
+  return plan::has_slot_in_range(slots, scan.first_slot, scan.table->columns.size() + 1);
 }
 
 ConjunctList list_conjuncts(std::span<const Expression> conjuncts) {

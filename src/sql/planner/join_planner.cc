@@ -9,7 +9,7 @@
 #include "sql/planner/estimate.h"
 #include "sql/planner/index_choice.h"
 #include "sql/planner/leakproof.h"
-#include "sql/planner/volatile_inputs.h"
+#include "sql/planner/row_identity.h"
 
 namespace quorate::planner {
 namespace {
@@ -85,9 +85,18 @@ bool is_plain_scan(const Node& root, std::span<const Expression> conjuncts,
                            : root.get_if<plan::TableScan>() != nullptr;
 }
 
+// Removes the Memoize of a lateral input if the planned left input never repeats its keys.
+void plan_memoized_input(plan::Join& join, const Node& left, Node& right) {
+  const auto* memoize = right.get_if<plan::Memoize>();
+  if (memoize == nullptr || memoize->is_claim) return;
+  join.closes_right_input = !has_unique_identity(left, memoize->keys);
+  if (!join.closes_right_input) right = Node(std::move(right.inputs[0]));
+}
+
 // Joins a planned left input to right by any join but a full one.
 PlannedNode add_join(const Plan& plan, plan::Join join, PlannedNode left, const SlotSet& left_slots,
                      JoinInput right) {
+  plan_memoized_input(join, left.node, right.node);
   std::vector<Expression> pushed = take_conjuncts_not_reading({}, join.conjuncts);
   const JoinEstimate estimate =
       estimate_join(left.row_count, left_slots, right, list_conjuncts(pushed));
@@ -156,12 +165,14 @@ class InnerJoinPlanner {
     Estimate first_input;
     // Some later input is always read whole.
     bool has_hashed_input = false;
+    // The last input multiplies the rows before a volatile lateral one, without a join condition.
+    bool ends_with_early_product = false;
   };
 
   void add_tree(Node node) {
     auto* join = node.get_if<plan::Join>();
     if (join == nullptr || join->kind != JoinKind::kInner || join->is_order_fixed) {
-      inputs_.push_back(make_join_input(plan_, std::move(node)));
+      inputs_.emplace_back(std::move(node));
       return;
     }
     for (Node& input : node.inputs) {
@@ -223,7 +234,7 @@ class InnerJoinPlanner {
   }
 
   // Returns nullopt if the input is in sequence, has a lateral reference to one that is not, or
-  // could make a volatile lateral input run more than once for each row of those written before it.
+  // could multiply the rows that a volatile lateral input written before it is joined to.
   [[nodiscard]] std::optional<Sequence> extend_sequence(Sequence sequence,
                                                         std::size_t input_index) const {
     const JoinInput& input = inputs_[input_index];
@@ -248,6 +259,12 @@ class InnerJoinPlanner {
       sequence.first_input = first;
     } else {
       const JoinEstimate join = estimate_join(sequence.row_count, sequence.slots, input, conjuncts);
+      sequence.ends_with_early_product =
+          omits_volatile_lateral(sequence, inputs_.size()) && join.row_count > sequence.row_count &&
+          !has_intersection(input.outer_slots, sequence.slots) &&
+          std::ranges::none_of(conjuncts, [&](const Expression* conjunct) {
+            return has_intersection(get_read_slots(*conjunct), sequence.slots);
+          });
       sequence.row_count = join.row_count;
       sequence.cost += join.cost + join.row_count;
       sequence.has_hashed_input |= join.is_hashed && !join.is_uncertain;
@@ -260,11 +277,15 @@ class InnerJoinPlanner {
   // Repeatedly adds the input that is cheapest to join next. A lateral reference is always to an
   // input written earlier, so there always is one.
   [[nodiscard]] Sequence complete_sequence(Sequence sequence) const {
+    const auto get_rank = [](const Sequence& candidate) {
+      return std::pair(candidate.ends_with_early_product, candidate.cost);
+    };
     while (sequence.input_indexes.size() < inputs_.size()) {
       std::optional<Sequence> best;
       for (std::size_t index = 0; index < inputs_.size(); ++index) {
         std::optional<Sequence> candidate = extend_sequence(sequence, index);
-        if (candidate && (!best || candidate->cost < best->cost)) best = std::move(candidate);
+        if (candidate && (!best || get_rank(*candidate) < get_rank(*best)))
+          best = std::move(candidate);
       }
       CHECK(best.has_value());
       sequence = std::move(*best);
@@ -381,7 +402,7 @@ PlannedNode plan_join(const Plan& plan, Node node, std::vector<Expression> conju
                                    take_conjuncts_not_reading(right_slots, conjuncts),
                                    restrict_order(order, left_slots));
   return add_planned_filter(add_join(plan, std::move(join), std::move(left), left_slots,
-                                     make_join_input(plan, std::move(node.inputs[1]))),
+                                     JoinInput(std::move(node.inputs[1]))),
                             std::move(conjuncts));
 }
 

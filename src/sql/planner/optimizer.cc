@@ -12,7 +12,6 @@
 #include "sql/planner/leakproof.h"
 #include "sql/planner/optional_filter.h"
 #include "sql/planner/subquery_joins.h"
-#include "sql/planner/volatile_inputs.h"
 
 namespace quorate::planner {
 namespace {
@@ -311,15 +310,8 @@ class NodeOptimizer {
     return optimize_input(take_conjuncts(), passes_order ? order_ : OrderRequest());
   }
 
-  PlannedNode operator()(plan::Modify& modify) {
-    PlannedNode result = optimize_opaque_node();
-    Node& input = result.node.inputs[0];
-    // A sort without keys reads every row before the first change, and keeps their order.
-    if (has_repeated_claim(plan_, modify, input)) {
-      input = make_node(plan::Sort{}, std::move(input));
-    }
-    return result;
-  }
+  PlannedNode operator()(plan::RowNumber& /*number*/) { return optimize_repeatable_input(); }
+  PlannedNode operator()(plan::Memoize& /*memoize*/) { return optimize_repeatable_input(); }
 
   template <typename OtherOperation>
   PlannedNode operator()(OtherOperation& /*operation*/) {
@@ -358,6 +350,15 @@ class NodeOptimizer {
     node_.inputs[0] = std::move(result.node);
     result.node = std::move(node_);
     return result;
+  }
+
+  // A condition on another input of a join would give each restart different rows.
+  PlannedNode optimize_repeatable_input() {
+    const SlotSet input_slots = get_used_slots(node_.inputs[0]);
+    const auto is_local = [&](const Expression& conjunct) {
+      return plan::is_subset(get_read_slots(conjunct), input_slots);
+    };
+    return optimize_input(take_elements(conjuncts_, is_local), order_);
   }
 
   PlannedNode optimize_opaque_node() {

@@ -10,6 +10,7 @@
 #include "sql/planner/finalize.h"
 #include "sql/planner/optimizer.h"
 #include "sql/planner/projection_inlining.h"
+#include "sql/planner/single_evaluation.h"
 
 namespace quorate {
 namespace {
@@ -55,6 +56,7 @@ class StatementPlanner {
         is_common_table_queued_(plan.common_tables.size()) {}
 
   void plan_statement() {
+    planner::enforce_single_evaluation(plan_);
     queries_.push_back(&plan_.query);
     plan_one_query(plan_.query);
     // The optimizer copies queries of plan_ into joins, so they stay unplanned until it has

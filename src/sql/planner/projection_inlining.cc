@@ -56,6 +56,7 @@ bool passes_input_slots(const Node& node) {
          node.get_if<plan::Join>() != nullptr || node.get_if<plan::Sort>() != nullptr ||
          node.get_if<plan::Window>() != nullptr || node.get_if<plan::Limit>() != nullptr ||
          node.get_if<plan::With>() != nullptr || node.get_if<plan::Lock>() != nullptr ||
+         node.get_if<plan::RowNumber>() != nullptr || node.get_if<plan::Memoize>() != nullptr ||
          node.get_if<plan::Distinct>() != nullptr || node.get_if<plan::Modify>() != nullptr;
 }
 

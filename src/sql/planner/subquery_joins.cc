@@ -5,7 +5,6 @@
 #include "sql/plan/traversal.h"
 #include "sql/plan/vector_operations.h"
 #include "sql/planner/estimate.h"
-#include "sql/planner/volatile_inputs.h"
 
 namespace quorate::planner {
 namespace {
@@ -62,7 +61,12 @@ std::optional<Semijoin> match_exists(const Plan& plan, const Expression& conjunc
   }
   const Node& root = plan.subqueries[reference->index].root;
   const auto* filter = root.get_if<plan::Filter>();
-  if (filter == nullptr) return std::nullopt;
+  // Such a lock can be below filter, although it applies only to the rows that filter returns.
+  const auto is_inherited_lock = [](const Node& node) {
+    const auto* lock = node.get_if<plan::Lock>();
+    return lock != nullptr && lock->is_inherited;
+  };
+  if (filter == nullptr || contains_node(root, is_inherited_lock)) return std::nullopt;
   return Semijoin{is_negated ? JoinKind::kAnti : JoinKind::kSemi, root.inputs[0],
                   filter->conjuncts};
 }
@@ -109,8 +113,7 @@ std::optional<std::vector<plan::Column>> find_inner_keys(const Semijoin& join,
 
 class SubqueryJoiner {
  public:
-  SubqueryJoiner(const Plan& plan, Node outer, const OrderRequest& order)
-      : plan_(plan), outer_(std::move(outer)), order_(order) {}
+  SubqueryJoiner(Node outer, const OrderRequest& order) : outer_(std::move(outer)), order_(order) {}
 
   // filters are the other conditions on the outer input.
   void join_exists(Semijoin join, const ConjunctList& filters) {
@@ -182,8 +185,6 @@ class SubqueryJoiner {
     const SlotSet outer_slots = get_written_slots(outer_);
     std::optional<std::vector<plan::Column>> keys = find_inner_keys(join, outer_slots);
     if (!keys || std::ranges::any_of(join.conjuncts, plan::is_volatile)) return false;
-    // The lateral input could run once for each key.
-    if (follows_volatile_lateral(plan_, outer_, join.conjuncts)) return false;
     std::vector<Expression> inner_filters =
         plan::take_elements(join.conjuncts, [&](const Expression& conjunct) {
           return !plan::has_intersection(get_read_slots(conjunct), outer_slots);
@@ -196,7 +197,6 @@ class SubqueryJoiner {
     return true;
   }
 
-  const Plan& plan_;
   Node outer_;
   const OrderRequest& order_;
   std::size_t join_count_ = 0;
@@ -212,7 +212,7 @@ bool has_independent_input(const Plan& plan, const Expression& conjunct) {
 
 Node join_subqueries(const Plan& plan, Node input, std::vector<Expression>& conjuncts,
                      const OrderRequest& order) {
-  SubqueryJoiner joiner(plan, std::move(input), order);
+  SubqueryJoiner joiner(std::move(input), order);
   for (auto conjunct = conjuncts.begin(); conjunct != conjuncts.end();) {
     const auto list_filters = [&] {
       ConjunctList filters = list_conjuncts(conjuncts);

@@ -84,3 +84,11 @@ SELECT CASE WHEN true THEN generate_series(1, 2) END;
 SELECT x FROM (VALUES (1)) AS a(x) JOIN (VALUES (1.00)) AS b(x) USING (x);
 SELECT x FROM (VALUES (1)) AS a(x) LEFT JOIN (VALUES (1.00)) AS b(x) USING (x);
 SELECT x FROM (VALUES (1::numeric(5, 1))) AS a(x) JOIN (VALUES (1.00)) AS b(x) USING (x);
+
+-- A lateral item sees all earlier items of its FROM clause at one level.
+SELECT (SELECT count(*) FROM (SELECT 2 id) u JOIN generate_series(1, id) ON true) FROM (SELECT 1 id) s;
+SELECT * FROM (SELECT 1 id) s, LATERAL (SELECT n FROM (SELECT 2 id) u, generate_series(1, id) n) l;
+
+-- errors
+SELECT FROM (SELECT 1 id) s, (SELECT 2 id) u JOIN generate_series(1, id) ON true;
+SELECT FROM (SELECT 1 id) s, (SELECT 2 id) u LEFT JOIN LATERAL (SELECT id) l ON true;
