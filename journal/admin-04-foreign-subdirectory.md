@@ -26,9 +26,9 @@ rejected, because commit `9e4685c` truncated past checkpoints (ADMIN-17). Copyin
 source, because every node is upgraded at once. Each node therefore catches up, and compares its pages with three
 other replicas before it serves any. Replicas at different checkpoints are comparable, because each version has an origin.
 
-A comparison of all pages would keep a cluster of 100 GB down for an estimated half hour. It covers 256 MiB, divided
-among the segments, which includes the system trees. That leaves a larger store that shares all those pages with this
-cluster, such as one restored from its backup. `cluster verify`, the last step of an upgrade, reports that.
+A comparison of all pages keeps a cluster of 100 GB down for an estimated half hour. The first version therefore covered
+256 MiB, divided among the segments. That served a larger store which shared those pages with this cluster, such as one
+restored from its backup. All pages are now compared: the cost arises once, and only for a store without a label.
 
 A shorter foreign `wal/` fed its entries to lagging page stores. Restart messages now carry checksums of the last
 commits, and a mismatch is a conflict (E4). If the peers have dropped those entries, the restart skips them, and the
@@ -45,4 +45,4 @@ version rises.
 `DataDirectoryTest.RefusesASubdirectoryOfAnotherCluster`, `LegacyPageCheckTest`, `EntryDigestsTest`, and in
 `tests/regressions`: `foreign_wal_at_upgrade_overwrites_replicas.py`, `foreign_pages_at_upgrade_are_served.py` and
 `shorter_foreign_wal_at_upgrade_is_applied.py`. `UnverifiedPagesTest` covers the refusal, and
-`PartlyComparedPagesTest` is the expected failure for what remains.
+`StepwisePageComparisonTest` a foreign page beyond the first step.

@@ -9,7 +9,6 @@
 namespace quorate {
 namespace {
 
-constexpr std::size_t kMaxStepBytes = std::size_t{1} << 20U;
 constexpr std::uint64_t kRetryTicks = 15;
 
 // Returns version 0 for an empty history.
@@ -93,21 +92,20 @@ void LegacyPageCheck::read_own_pages() {
     return;
   }
   if (*segment != get_segment(step_.first_page)) step_ = {.first_page = get_first_page(*segment)};
-  const std::size_t segment_bytes = std::max<std::size_t>(max_compared_bytes_ / segments.size(), 1);
-  const std::size_t step_bytes = std::min(segment_bytes, kMaxStepBytes);
-  steps_per_segment_ = segment_bytes / step_bytes;
   // A retry keeps the nonce, so that a slow reply still counts.
   const CopyPagesRequest request{
       .nonce = step_.own_pages ? step_.own_pages->nonce : context_.get_loop().generate_random(),
       .pages = {step_.first_page, get_last_page(*segment)}};
   is_reading_ = true;
-  read_copied_pages(context_, database_, request, step_bytes, [this](Result<CopyPagesReply> pages) {
-    is_reading_ = false;
-    retry_tick_ = context_.get_tick_count() + kRetryTicks;
-    if (!pages) return;
-    if (step_.own_pages) pages->last_page = std::min(pages->last_page, step_.own_pages->last_page);
-    request_pages(step_.own_pages.emplace(std::move(*pages)));
-  });
+  read_copied_pages(context_, database_, request, step_bytes_,
+                    [this](Result<CopyPagesReply> pages) {
+                      is_reading_ = false;
+                      retry_tick_ = context_.get_tick_count() + kRetryTicks;
+                      if (!pages) return;
+                      if (step_.own_pages)
+                        pages->last_page = std::min(pages->last_page, step_.own_pages->last_page);
+                      request_pages(step_.own_pages.emplace(std::move(*pages)));
+                    });
 }
 
 void LegacyPageCheck::request_pages(const CopyPagesReply& own_pages) {
@@ -142,12 +140,7 @@ void LegacyPageCheck::handle(NodeId sender, const CopyPagesReply& reply) {
 }
 
 void LegacyPageCheck::finish_step(PageId last_page) {
-  const PageId segment_end = get_last_page(get_segment(step_.first_page));
-  if (last_page == segment_end || step_.index + 1 >= steps_per_segment_) {
-    step_ = {.first_page = get_next_page(segment_end)};
-  } else {
-    step_ = {.first_page = get_next_page(last_page), .index = step_.index + 1};
-  }
+  step_ = {.first_page = get_next_page(last_page)};
   read_own_pages();
 }
 

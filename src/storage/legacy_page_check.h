@@ -9,8 +9,8 @@ namespace quorate {
 // Returns whether two replicas of one cluster cannot have both results for a range of pages.
 [[nodiscard]] bool have_conflicting_pages(const CopyPagesReply& left, const CopyPagesReply& right);
 
-// E5: a page store of an earlier release does not name its cluster. This compares the first pages
-// of each segment with the other replicas, and passes when three of them show no conflict.
+// E5: a page store of an earlier release does not name its cluster. This compares all its pages
+// with the other replicas, and passes when three of them show no conflict.
 class LegacyPageCheck {
  public:
   LegacyPageCheck(NodeContext& context, PageDatabase& database, const ClusterProgress& progress,
@@ -18,7 +18,7 @@ class LegacyPageCheck {
       : context_(context),
         database_(database),
         progress_(progress),
-        max_compared_bytes_(options.max_compared_bytes),
+        step_bytes_(options.comparison_step_bytes),
         is_passed_(!options.has_unverified_pages) {}
 
   [[nodiscard]] bool is_passed() const { return is_passed_; }
@@ -35,8 +35,6 @@ class LegacyPageCheck {
   // The comparison of the pages from first_page on.
   struct Step {
     PageId first_page = PageId::kNone;
-    // Counts the earlier steps in the segment.
-    std::size_t index = 0;
     // Absent until this node has read them. last_page falls to that of each matching reply.
     std::optional<CopyPagesReply> own_pages;
     NodeSet matching_nodes;
@@ -50,11 +48,10 @@ class LegacyPageCheck {
   NodeContext& context_;
   PageDatabase& database_;
   const ClusterProgress& progress_;
-  std::size_t max_compared_bytes_;
+  std::size_t step_bytes_;
   bool is_passed_;
   std::optional<Snapshot> required_;
   Step step_;
-  std::size_t steps_per_segment_ = 1;
   bool is_reading_ = false;
   std::uint64_t retry_tick_ = 0;
 };

@@ -12,8 +12,8 @@ struct StorageOptions {
 
   // An earlier release wrote the disk, whose pages have not passed a LegacyPageCheck yet.
   bool has_unverified_pages = false;
-  // The cluster serves no page during that check, so its duration must not grow with the data.
-  std::size_t max_compared_bytes = std::size_t{256} << 20U;
+  // The bytes of unverified pages that one request compares.
+  std::size_t comparison_step_bytes = std::size_t{1} << 20U;
 
   // The WAL moves to another file after this many bytes.
   std::size_t wal_file_bytes = std::size_t{16} << 20U;

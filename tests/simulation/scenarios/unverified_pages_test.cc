@@ -1,7 +1,5 @@
 // The comparison of the page stores at the first start after an upgrade (E5).
 
-#include <gtest/gtest-spi.h>
-
 #include "storage/page_keys.h"
 #include "tests/simulation/scenarios/scenario.h"
 
@@ -46,17 +44,16 @@ TEST_F(UnverifiedPagesTest, ForeignPagesAreNeitherServedNorCopied) {
   });
 }
 
-class PartlyComparedPagesTest : public UnverifiedPagesTest {
+class StepwisePageComparisonTest : public UnverifiedPagesTest {
   void adjust_options(ClusterOptions& options) override {
     UnverifiedPagesTest::adjust_options(options);
-    options.storage.max_compared_bytes = 16;
+    options.storage.comparison_step_bytes = 16;
   }
 };
 
-// An expected failure: only `cluster verify` reports this.
-TEST_F(PartlyComparedPagesTest, ForeignPageBeyondTheComparedBytesIsNotServed) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_storage_status(kForeignNode).is_serving_pages),
-                          "is_serving_pages");
+TEST_F(StepwisePageComparisonTest, ForeignPageBeyondTheFirstStepIsNotServed) {
+  EXPECT_FALSE(get_storage_status(kForeignNode).is_serving_pages);
+  EXPECT_EQ(get_storage_status(kForeignNode).nodes_with_other_pages.count(), kReplicaCount - 1);
 }
 
 }  // namespace
