@@ -34,6 +34,10 @@ What stays open is such a loss while the store is open, until the next start. No
 A check at each read of a bucket would have to track, for each bucket, which losses a salvage has explained. An
 error there makes intact pages unreadable on all six replicas.
 
+That check ran only when the store opened. `DirectoryCheckingReader` now compares every bucket that is read with the
+write numbers in memory, and a deficit reopens the store. Comparing only the last number was rejected, because the next
+write of the bucket would hide the loss. The total in memory also outlasts the reopening, in case the counters are lost too.
+
 ## Cost
 
 One more key in each batch, and about 5 bytes in each write of a bucket. A start reads the directory, a few bytes
@@ -42,5 +46,4 @@ per page. A store that silently loses only directory entries now copies all its 
 ## Test
 
 `tests/regressions/outdated_replica_loses_acknowledged_write.py`,
-`PageDatabaseTest.SilentLossOfAnImportedFileIsDamage` and `LostDirectoryEntryTest`, whose
-`SilentLossInAnOpenStoreIsDamage` is an expected failure.
+`PageDatabaseTest.SilentLossOfAnImportedFileIsDamage` and `LostDirectoryEntryTest`.

@@ -171,12 +171,15 @@ void PageDatabase::check_checkpoint_numbers(DirectorySummary directory,
   checkpoint_number_ = get_counter(counters, kCheckpointCounterPage);
   const bool lacks_batch = !batches.empty() && batches.back().first > 1;
 
-  const std::uint64_t write_count = get_counter(counters, kWriteCounterPage);
+  // A store that has lost its last batch has also lost that batch's counter.
+  const std::uint64_t write_count =
+      std::max(get_counter(counters, kWriteCounterPage),
+               bucket_writes_ ? bucket_writes_->get_finished_total() : 0);
   lost_write_count_ = get_counter(counters, kLostWriteCounterPage);
-  const bool lacks_write = writes.get_total() + lost_write_count_ < write_count;
-  if (lacks_write) lost_write_count_ = write_count - writes.get_total();
-  writes.add_lost_writes(lost_write_count_);
-  bucket_writes_ = std::make_shared<BucketWrites>(std::move(writes));
+  const bool lacks_write = writes->get_total() + lost_write_count_ < write_count;
+  if (lacks_write) lost_write_count_ = write_count - writes->get_total();
+  writes->add_lost_writes(lost_write_count_);
+  bucket_writes_ = std::move(writes);
 
   lacks_checkpoint_numbers_ = lacks_batch || lacks_write;
   std::erase_if(unlisted_runs_,
@@ -240,7 +243,12 @@ void PageDatabase::run_operation(Completion<T> completion, Operation operation) 
 template <typename T, typename Query>
 void PageDatabase::run_query(Query query, Completion<T> completion) {
   run_operation(std::move(completion), [&](Completion<T> finish) {
-    query_store(store_, std::move(query), std::move(finish));
+    auto checked_query = [query = std::move(query),
+                          writes = bucket_writes_](KeyValueStore::Reader& source) mutable {
+      DirectoryCheckingReader reader(source, *writes);
+      return query(reader);
+    };
+    query_store(store_, std::move(checked_query), std::move(finish));
   });
 }
 

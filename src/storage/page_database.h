@@ -104,7 +104,7 @@ class PageDatabase {
   struct DirectorySummary {
     // The runs of the bucket of kCheckpointCounterPage.
     VersionRuns counters;
-    BucketWrites writes;
+    std::shared_ptr<BucketWrites> writes;
   };
 
   // Read by compaction threads.
@@ -142,7 +142,7 @@ class PageDatabase {
   std::shared_ptr<SharedRetention> retention_ = std::make_shared<SharedRetention>();
   // Shared with the store's threads.
   std::shared_ptr<DirectoryCache> directory_cache_ = std::make_shared<DirectoryCache>();
-  // Used by the store's thread while it fills a batch.
+  // Shared with the store's threads. Replaced whenever the store opens.
   std::shared_ptr<BucketWrites> bucket_writes_;
   Checkpoint checkpoint_;
   bool is_open_ = false;

@@ -2,7 +2,6 @@
 
 #include "storage/page_database.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "page/redo.h"
@@ -85,6 +84,29 @@ class PageDatabaseTest : public testing::Test {
     }
   }
 
+  std::string read_page_sqlstate(LogIndex index) {
+    std::string sqlstate;
+    database_->read_page(kPage, {{index}}, "", [&](const Result<MaterializedPage>& page) {
+      sqlstate = get_result_sqlstate(page);
+    });
+    EXPECT_TRUE(run_with_timeout(loop_, [&] { return !sqlstate.empty(); }));
+    return sqlstate;
+  }
+
+  // Bypasses the database, as a silent loss does.
+  void erase_first_page_and_bucket() {
+    for (const std::string& key : {make_store_key(KeyKind::kPage, kPage),
+                                   make_store_key(KeyKind::kBucket, get_bucket(kPage).first)}) {
+      erase_keys(key, key + '\0');
+    }
+  }
+
+  void erase_keys(const std::string& begin, const std::string& end) {
+    ASSERT_TRUE(is_success(await_completion<void>(loop_, [&](Completion<void> completion) {
+      store_->erase_range(begin, end, std::move(completion));
+    })));
+  }
+
   // Returns the oldest such file.
   [[nodiscard]] std::filesystem::path find_file(std::string_view name_part) const {
     std::vector<std::filesystem::path> paths;
@@ -116,12 +138,7 @@ TEST_F(PageDatabaseTest, SilentLossOfAnImportedFileIsDamage) {
       is_success(replace_file(manifest, contents.erase(begin_offset, end_offset - begin_offset))));
 
   restart_database();
-  std::string sqlstate;
-  database_->read_page(kPage, {{2}}, "", [&](const Result<MaterializedPage>& page) {
-    sqlstate = get_result_sqlstate(page);
-  });
-  ASSERT_TRUE(run_with_timeout(loop_, [&] { return !sqlstate.empty(); }));
-  EXPECT_EQ(sqlstate, "XX001");
+  EXPECT_EQ(read_page_sqlstate(2), "XX001");
 }
 
 class LostDirectoryEntryTest : public PageDatabaseTest {
@@ -130,22 +147,16 @@ class LostDirectoryEntryTest : public PageDatabaseTest {
     restart_database();
     import_version(1);
     write_checkpoint(1);
-    for (const std::string& key : {make_store_key(KeyKind::kPage, kPage),
-                                   make_store_key(KeyKind::kBucket, get_bucket(kPage).first)}) {
-      ASSERT_TRUE(is_success(await_completion<void>(loop_, [&](Completion<void> completion) {
-        store_->erase_range(key, key + '\0', std::move(completion));
-      })));
-    }
+    erase_first_page_and_bucket();
   }
 
-  bool is_damaged() {
+  bool is_damaged() { return scan_for_damage().value(); }
+
+  Result<bool> scan_for_damage() {
     const auto has_damage = [](const PageScan& scan) { return !scan.damaged_ranges.empty(); };
-    return await_completion<bool>(loop_,
-                                  [&](Completion<bool> completion) {
-                                    database_->scan_pages<bool>({kPage, kPage}, SIZE_MAX,
-                                                                has_damage, std::move(completion));
-                                  })
-        .value();
+    return await_completion<bool>(loop_, [&](Completion<bool> completion) {
+      database_->scan_pages<bool>({kPage, kPage}, SIZE_MAX, has_damage, std::move(completion));
+    });
   }
 };
 
@@ -154,9 +165,22 @@ TEST_F(LostDirectoryEntryTest, SilentLossOfAPageAndItsDirectoryEntryIsDamage) {
   EXPECT_TRUE(is_damaged());
 }
 
-// An expected failure: until the next start, only the comparison with a peer finds this (D4).
 TEST_F(LostDirectoryEntryTest, SilentLossInAnOpenStoreIsDamage) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_damaged()), "is_damaged");
+  EXPECT_EQ(get_result_sqlstate(scan_for_damage()), "XX001");
+  wait_until_open();
+  EXPECT_TRUE(is_damaged());
+}
+
+TEST_F(LostDirectoryEntryTest, LaterWriteDoesNotHideALossInAnOpenStore) {
+  import_version(1);
+  EXPECT_EQ(read_page_sqlstate(1), "XX001");
+}
+
+TEST_F(LostDirectoryEntryTest, LossOfTheCountersInAnOpenStoreIsDamage) {
+  erase_keys(get_directory_keys().first, get_directory_keys().last);
+  EXPECT_EQ(read_page_sqlstate(1), "XX001");
+  wait_until_open();
+  EXPECT_TRUE(is_damaged());
 }
 
 TEST_F(LostDirectoryEntryTest, DamageOutlastsLaterWritesAndEndsWithTheRepair) {
