@@ -28,7 +28,14 @@ The first check compared only the entries after the last backup, so it passed an
 a rollback. It now starts at the chain's full backup, and compares the entries with the pages' versions too.
 The first backup after an upgrade is full, so that no new chain inherits an undetected mixture.
 
-Refusing every earlier archive that was interrupted would close the rest, but a restart of the archiver looks the same.
+A restart of the archiver, or an idle period, looks the same as a rollback between histories of equal shape. A restore
+therefore refuses to pass a pause of 100 ms between commits, or absent log files, without `--accept-unverified-history`.
+Refusing every file without ids was rejected, because two cases need no option: the commits of one full backup, and logs
+that are still in their first epoch, which no start from a copy of a used volume repeats. Not covered are a full backup that
+an earlier release resumed across a rollback, and a volume that was created twice from one cluster file.
+
+Files of a copied repository that followed a copy of the cluster have the same `archive_id`, and passed if their indexes
+fitted. Consecutive log files and backups must now agree on their epoch ids.
 
 ## Cost
 
@@ -40,4 +47,4 @@ the chain of an earlier release once more, with its log files.
 `tests/regressions/archiver_mixes_histories_after_disk_rollback.py`,
 `incremental_backup_omits_pages_after_rollback.py`, `RestoreSourceTest.RefusesEntriesOfTwoHistories` and
 `RefusesAnIncrementalBackupOfAnotherHistory`, `ReleasedRepositoryTest.FirstBackupAfterTheUpgradeIsFull`.
-`tests/known_issues/released_repository_mixes_histories.py` shows what remains.
+`released_repository_mixes_histories.py`, `RestartedLegacyClusterTest` and `RefusesFilesOfACopyThatFollowedAnotherHistory`.

@@ -155,6 +155,10 @@ void add_restore_command(CLI::App& application) {
                    std::numeric_limits<std::uint32_t>::max(),
                    "Which occurrence of --to-time to restore, if the clocks went back")
       ->needs("--to-time");
+  command
+      .add_flag("--accept-unverified-history", options->restore_target.accepts_unverified_history,
+                "Use files of an earlier release that could hide a rollback of the cluster")
+      ->needs(repository);
   command.add_option("--connections", options->connection_count, "Concurrent connections")
       ->capture_default_str()
       ->check(CLI::Range(std::size_t{1}, kMaxConnectionCount))

@@ -54,7 +54,10 @@ Result<BackupChain> load_backup_chain(const Repository& repository, const Volume
     Backup backup{number, TRY(read_record<BackupManifest>(path))};
     const ArchiveState& start = backup.manifest.start.archive;
     if (start.volume != volume) return make_damaged_file_error(path, "it is of another repository");
-    if (!chain.empty() && chain.back().manifest.start.since != get_closure(start.last_headers)) {
+    if (!chain.empty() &&
+        (chain.back().manifest.start.since != get_closure(start.last_headers) ||
+         have_different_histories(start.last_headers,
+                                  chain.back().manifest.start.archive.last_headers))) {
       return make_damaged_file_error(path, "the next backup is based on another one");
     }
     TRY(check_file_sizes(repository, backup));

@@ -11,6 +11,16 @@ namespace quorate {
 namespace {
 
 constexpr std::size_t kMaxPageCount = std::size_t{1} << 22U;
+// No cluster stops, starts from other disks and commits again within this time.
+constexpr Duration kMinRollbackDuration = std::chrono::milliseconds(100);
+
+// Every start from a copy opens new epochs, so only one history has an entry of a log's first
+// epoch.
+bool are_in_first_epochs(const LogHeaders& headers) {
+  return std::ranges::all_of(headers, [](const EntryHeader& header) {
+    return header.position.epoch <= 1 || header.position.index <= 1;
+  });
+}
 
 bool can_follow(const EntryHeader& previous, const EntryHeader& header) {
   if (header.kind != EntryKind::kCommit) return header.position.epoch > previous.position.epoch;
@@ -27,6 +37,14 @@ class ContinuityCheck {
   // Requires that the earlier backups of its chain were added.
   Result<void> add_backup(const Backup& backup) {
     const BackupStart& start = backup.manifest.start;
+    if (!start.since) {
+      full_backup_ = &backup.manifest;
+      is_prefix_unique_ = are_in_first_epochs(start.archive.last_headers);
+    } else if (!get_indexes(last_headers_).includes(get_indexes(start.archive.last_headers))) {
+      // The log files since the previous backup are absent.
+      is_prefix_unique_ = are_in_first_epochs(start.archive.last_headers);
+      if (!is_prefix_unique_) record_possible_rollback();
+    }
     last_headers_ = start.archive.last_headers;
     start_snapshot_ = get_closure(last_headers_);
     last_time_ = start.archive.end.complete_time;
@@ -50,7 +68,7 @@ class ContinuityCheck {
     const bool is_in_backup = start_snapshot_.includes(EntryId{slot, index});
     if (can_follow(std::exchange(last_headers_.at(slot), entry.header), entry.header) &&
         (is_in_backup || advance_versions(entry))) {
-      last_time_ = std::max(last_time_, get_commit_time(entry));
+      if (const UnixTime time = get_commit_time(entry); time > 0) add_commit(slot, time);
       return {};
     }
     return make_error(ErrorCode::kDataCorrupted,
@@ -60,7 +78,33 @@ class ContinuityCheck {
                       index, slot, format_unix_time(last_time_));
   }
 
+  // Returns the last time before the first possible rollback, if there is one.
+  [[nodiscard]] std::optional<UnixTime> get_last_verified_time() const {
+    return last_verified_time_;
+  }
+
  private:
+  // The commit is the last entry of the log.
+  void add_commit(Slot slot, UnixTime time) {
+    const EntryHeader& header = last_headers_.at(slot);
+    const bool is_in_full_backup =
+        time <= full_backup_->consistent_time ||
+        full_backup_->required.includes(EntryId{slot, header.position.index});
+    if (!is_in_full_backup && !is_prefix_unique_ &&
+        Duration(time - last_commit_time_) >= kMinRollbackDuration) {
+      record_possible_rollback();
+    }
+    is_prefix_unique_ =
+        get_epoch_id(header.low_water_mark) != 0 || are_in_first_epochs(last_headers_);
+    last_commit_time_ = std::max(last_commit_time_, time);
+    last_time_ = std::max(last_time_, time);
+  }
+
+  void record_possible_rollback() {
+    if (last_verified_time_) return;
+    last_verified_time_ = std::max(last_commit_time_, full_backup_->consistent_time);
+  }
+
   void add_page(const CopiedPage& page) {
     PageRevision newest;
     for_each_revision(page.history, [&](const PageRevision& revision) {
@@ -91,6 +135,11 @@ class ContinuityCheck {
   Snapshot start_snapshot_;
   LogHeaders last_headers_;
   UnixTime last_time_ = 0;
+  UnixTime last_commit_time_ = 0;
+  const BackupManifest* full_backup_ = nullptr;
+  // The archiver would have refused a history without the commits so far.
+  bool is_prefix_unique_ = false;
+  std::optional<UnixTime> last_verified_time_;
   // The current version of some pages.
   absl::flat_hash_map<PageId, PageVersion> versions_;
 };
@@ -98,7 +147,7 @@ class ContinuityCheck {
 }  // namespace
 
 Result<void> check_continuity(const Repository& repository, const BackupChain& chain,
-                              const Snapshot& last) {
+                              const Snapshot& last, bool accepts_unverified_history) {
   if (has_epoch_ids(chain.front().manifest)) return {};
   ContinuityCheck check(repository);
   Result<void> continuity;
@@ -114,7 +163,15 @@ Result<void> check_continuity(const Repository& repository, const BackupChain& c
     if (!continuity) return continuity;
   }
   TRY(check.add_backup(chain.back()));
-  return replay_archive(repository, chain.back().manifest.start.archive, last, add_entry);
+  TRY(replay_archive(repository, chain.back().manifest.start.archive, last, add_entry));
+  const std::optional<UnixTime> verified_time = check.get_last_verified_time();
+  if (!verified_time || accepts_unverified_history) return {};
+  return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                    "an earlier release wrote this repository, which does not show whether it "
+                    "mixes two histories of the cluster after {0}. Restore with --to-time {0}, or "
+                    "add --accept-unverified-history if the cluster has not gone back to copies of "
+                    "its disks since then",
+                    format_unix_time(*verified_time));
 }
 
 }  // namespace quorate

@@ -4,6 +4,7 @@
 
 #include "cli/client/interrupt.h"
 #include "protocol/commit_time.h"
+#include "protocol/log_history.h"
 
 namespace quorate {
 namespace {
@@ -12,6 +13,11 @@ namespace {
 bool is_descendant(const ArchiveState& start, const ArchiveState& state) {
   return start.volume == state.volume && start.end.file_count <= state.end.file_count &&
          std::ranges::mismatch(start.gaps, state.gaps).in1 == start.gaps.end();
+}
+
+bool may_share_history(const EntryHeader& left, const EntryHeader& right) {
+  return !make_entry_history(left.position, left.low_water_mark)
+              .contradicts(make_entry_history(right.position, right.low_water_mark));
 }
 
 }  // namespace
@@ -33,6 +39,14 @@ Result<void> LogReplay::queue_entries(const LogFile& file, EntriesBySlot entries
   const std::filesystem::path path = repository_.get_log_file_path(state_.end.file_count);
   Snapshot received = get_indexes(state_.last_headers);
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    // A copy of the repository has the same archive_id, and may have followed a copy of the
+    // cluster.
+    if (!may_share_history(state_.last_headers.at(slot), entries.at(slot).empty()
+                                                             ? file.state.last_headers.at(slot)
+                                                             : entries.at(slot).front().header)) {
+      return make_damaged_file_error(path,
+                                     fmt::format("it continues another history of log {}", slot));
+    }
     for (LogEntry& entry : entries.at(slot)) {
       if (const LogIndex index = entry.header.position.index; index != ++received[slot]) {
         return make_damaged_file_error(
@@ -60,6 +74,10 @@ std::optional<ArchivedEntry> LogReplay::take_ready_entry() {
   queues_.at(ready.slot).pop_front();
   ++taken_[ready.slot];
   return ready;
+}
+
+bool have_different_histories(const LogHeaders& left, const LogHeaders& right) {
+  return !std::ranges::equal(left, right, may_share_history);
 }
 
 bool has_gap_since(const ArchiveState& start, const ArchiveState& state) {

@@ -50,6 +50,9 @@ class LogReplay {
 
 using EntryVisitor = absl::FunctionRef<Result<void>(Slot, const LogEntry&)>;
 
+// Returns whether the two cannot be entries of one history (B6).
+[[nodiscard]] bool have_different_histories(const LogHeaders& left, const LogHeaders& right);
+
 // Returns whether `state` does not continue the earlier state `start` without a gap.
 [[nodiscard]] bool has_gap_since(const ArchiveState& start, const ArchiveState& state);
 

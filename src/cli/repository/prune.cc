@@ -29,7 +29,8 @@ Result<PruneResult> prune_repository(const Repository& repository, UnixTime olde
     const ArchiveEnd end = find_contiguous_end(kept.start.archive, state);
     const RestorePoint point =
         TRY(find_restore_point(repository, kept, end, {get_first_restore_time(kept, state)}));
-    TRY(check_continuity(repository, chain, get_indexes(point.last_headers)));
+    TRY(check_continuity(repository, chain, get_indexes(point.last_headers),
+                         /*accepts_unverified_history=*/true));
   }
 
   // The removals come first, because the disk may be too full to rewrite a manifest.

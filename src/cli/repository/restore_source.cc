@@ -29,9 +29,10 @@ Result<void> check_coverage(const ArchiveState& state, const RestoreSource& sour
 }
 
 Result<void> set_restore_point(RestoreSource& source, std::uint64_t min_file_count) {
-  const auto [time, occurrence_number] = source.target;
-  source.point = TRY(find_restore_point(source.repository, source.chain.back().manifest, source.end,
-                                        {time, occurrence_number.value_or(1) - 1, min_file_count}));
+  const RestoreTarget& target = source.target;
+  source.point = TRY(
+      find_restore_point(source.repository, source.chain.back().manifest, source.end,
+                         {target.time, target.occurrence_number.value_or(1) - 1, min_file_count}));
   return {};
 }
 
@@ -139,7 +140,8 @@ Result<RestoreSource> select_restore_source(const Repository& repository, Restor
                                   source.chain.front().number, source.chain.back().number,
                                   state.volume.cluster_id,
                                   format_unix_time(time.value_or(source.end.complete_time))));
-  TRY(check_continuity(repository, source.chain, get_indexes(source.point.last_headers)));
+  TRY(check_continuity(repository, source.chain, get_indexes(source.point.last_headers),
+                       target.accepts_unverified_history));
   const TimeOccurrence& selected = source.point.selected;
   if (selected.last_commit_time > 0) {
     progress.print_line("the last commit is of " + format_unix_time(selected.last_commit_time));

@@ -10,6 +10,8 @@ struct RestoreTarget {
   std::optional<UnixTime> time;
   // Selects among the occurrences of time, from 1.
   std::optional<std::uint32_t> occurrence_number;
+  // See check_continuity.
+  bool accepts_unverified_history = false;
 };
 
 // The part of a repository that one restore reads.

@@ -20,9 +20,10 @@ class RepositoryFixture : public testing::Test {
   void add_entry(Slot slot, UnixTime commit_time, const Snapshot& dependencies = {},
                  const std::vector<Record>& records = {}) {
     EntryHeader& header = state_.last_headers.at(slot);
-    header = {.position = {1, header.position.index + 1},
+    header = {.position = {header.position.epoch, header.position.index + 1},
               .kind = EntryKind::kCommit,
-              .dependencies = dependencies};
+              .dependencies = dependencies,
+              .low_water_mark = header.low_water_mark};
     entries_.at(slot).push_back(
         {header, encode(AttemptRecords{.priority = static_cast<Priority>(commit_time),
                                        .records = {records.begin(), records.end()}})});

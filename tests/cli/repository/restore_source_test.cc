@@ -1,3 +1,4 @@
+#include "protocol/log_history.h"
 #include "storage/page_history.h"
 #include "tests/cli/repository/repository_fixture.h"
 #include "tests/support/file_damage.h"
@@ -140,6 +141,49 @@ TEST_F(RestoreSourceTest, DetectsIntactFilesUnderTheWrongName) {
   write_log_file(40);
   std::filesystem::rename(repository_.get_log_file_path(1), repository_.get_log_file_path(0));
   EXPECT_THAT(describe_restore({}), HasSubstr("belongs to another archive, or was renamed"));
+}
+
+// The epochs have no ids, and log 0 is beyond its first one.
+class RestartedLegacyClusterTest : public RepositoryFixture {
+ protected:
+  RestartedLegacyClusterTest() {
+    state_.last_headers[0].position = {.epoch = 3, .index = 5};
+    write_backup(10 * kSecond, /*is_full=*/true);
+    add_entry(0, 8 * kSecond);
+    add_entry(0, 10 * kSecond);
+    add_entry(0, 10 * kSecond + 1000);
+    write_log_file(11 * kSecond);
+  }
+};
+
+TEST_F(RestartedLegacyClusterTest, CommitAfterAPauseNeedsTheOption) {
+  add_entry(0, 15 * kSecond);
+  write_log_file(20 * kSecond);
+  EXPECT_EQ(describe_restore(14 * kSecond), "backups 1-1, entries 8 0 0");
+  EXPECT_THAT(describe_restore({}), HasSubstr("--accept-unverified-history"));
+  ProgressPrinter progress;
+  EXPECT_TRUE(is_success(
+      select_restore_source(repository_, {.accepts_unverified_history = true}, progress)));
+}
+
+TEST_F(RestartedLegacyClusterTest, IncrementalBackupWithoutItsLogsNeedsTheOption) {
+  write_backup(11 * kSecond, /*is_full=*/false);
+  EXPECT_EQ(describe_restore({}), "backups 1-2, entries 8 0 0");
+  std::filesystem::remove(repository_.get_log_file_path(0));
+  EXPECT_THAT(describe_restore({}), HasSubstr("--accept-unverified-history"));
+}
+
+TEST_F(RestoreSourceTest, RefusesFilesOfACopyThatFollowedAnotherHistory) {
+  state_.last_headers[0].low_water_mark = make_first_sequence(7);
+  add_entry(0, 5);
+  write_log_file(10);
+  write_backup(10, /*is_full=*/true);
+  state_.last_headers[0].low_water_mark = make_first_sequence(8);
+  add_entry(0, 20);
+  write_log_file(30);
+  EXPECT_THAT(describe_restore({}), HasSubstr("continues another history of log 0"));
+  write_backup(30, /*is_full=*/false);
+  EXPECT_THAT(describe_restore({}), HasSubstr("is based on another one"));
 }
 
 }  // namespace
