@@ -1,10 +1,13 @@
 """A logical restore ends at its first 57P03 or 08007, and leaves an incomplete database.
 
 A proxy fails each step three times: with 57P03, with 08007 before it commits, and with 08007 after
-it has committed. --control injects no error.
+it has committed. One ADD CONSTRAINT among the tables is left incomplete instead.
+--control injects no error.
 """
 import argparse
 import collections
+import os
+import signal
 import socket
 import socketserver
 import struct
@@ -15,7 +18,7 @@ from typing import Any
 
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
-from harness import BugFound, Cluster, run_reproduction, start_cluster
+from harness import BugFound, Cluster, run_reproduction, start_cluster, wait_until
 
 SCHEMA_FILE = Path(__file__).parent.parent / "cluster" / "backup_schema.sql"
 STEP_PREFIXES = (b"COMMIT", b"CREATE", b"ALTER", b"COMMENT", b"GRANT", b"SELECT setval")
@@ -33,9 +36,25 @@ def read_message(stream: Any, kind_size: int = 1) -> tuple[bytes, bytes]:
     return header[:kind_size], stream.read(struct.unpack("!I", header[kind_size:])[0] - 4)
 
 
+def interrupt_index_build(cluster: Cluster, statement: bytes) -> None:
+    """Kills writer-2 while it builds the index of the table `early` online."""
+    connection = cluster.open_connection()
+    connection.execute("INSERT INTO early SELECT generate_series(1, 300000)")
+    builder = cluster.open_connection(1)
+    builder_pid = cluster.get_nodes()["writer-2"]["pid"]
+    # The build then waits for the end of this writer's epoch.
+    cluster.signal_nodes(signal.SIGSTOP, "writer-3")
+    builder.pgconn.send_query(statement)
+    query = "SELECT 1 FROM pg_index WHERE NOT indisvalid"
+    assert wait_until(lambda: connection.execute(query).fetchall(), 60)
+    os.kill(builder_pid, signal.SIGKILL)
+    connection.execute("DELETE FROM early")
+
+
 class FaultProxy(socketserver.StreamRequestHandler):
     disable_nagle_algorithm = True
     writer_address = ("", 0)
+    cluster: Cluster
     is_enabled = True
     fault_count = 0
 
@@ -54,6 +73,9 @@ class FaultProxy(socketserver.StreamRequestHandler):
                     continue
                 sqlstate, is_applied = FAULTS[attempt_counts[body] % len(FAULTS)]
                 attempt_counts[body] += 1
+                if is_applied and b"ADD CONSTRAINT early_key" in body:
+                    interrupt_index_build(self.cluster, body)
+                    is_applied = False
                 self.inject_error(body if is_applied else b"ROLLBACK\0", sqlstate)
 
     def forward_request(self, kind: bytes, body: bytes) -> None:
@@ -88,15 +110,18 @@ def reproduce_bug(options: argparse.Namespace) -> None:
     with start_cluster(options, "--writers", 1, "--segments", 1) as source:
         source.open_connection().execute(SCHEMA_FILE.read_text(encoding="utf-8"))
         source.open_connection().execute(
-            "CREATE TABLE keyless AS SELECT repeat('x', 1000) FROM generate_series(1, 3000)"
+            "CREATE TABLE keyless AS SELECT repeat('x', 1000) FROM generate_series(1, 3000);"
+            "CREATE TABLE early (id int CONSTRAINT early_key UNIQUE); CREATE TABLE late (id oid);"
+            "CREATE INDEX ON late (id) WHERE id <> 'early_key'::regclass"
         )
         source.run_cli("backup", "--output", backup_file)
         expected = read_database(source)
     with (
-        start_cluster(options, "--writers", 1, name="target", port_offset=100) as target,
+        start_cluster(options, "--writers", 3, name="target", port_offset=100) as target,
         socketserver.ThreadingTCPServer(("127.0.0.1", 0), FaultProxy) as proxy,
     ):
         FaultProxy.writer_address = ("127.0.0.1", int(conninfo_to_dict(target.dsns[0])["port"]))
+        FaultProxy.cluster = target
         FaultProxy.is_enabled = not options.control
         threading.Thread(target=proxy.serve_forever, daemon=True).start()
         dsn = make_conninfo(

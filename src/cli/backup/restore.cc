@@ -36,30 +36,30 @@ bool is_repetition_error(const Error& error) {
   return std::ranges::find(kCodes, error->code) != kCodes.end();
 }
 
-// Repeats an online build, which may have left its index absent, incomplete or complete.
-Result<void> repeat_index_build(client::Connection& connection, const BackupStep& step) {
+// Fails with kUnavailable if statement has left its index incomplete, and must be repeated. Any
+// stage can have an index build, and only the stage "indexes" names its table in the step.
+Result<void> check_index_build(client::Connection& connection, const std::string& statement) {
   const client::Rows indexes = TRY(connection.execute(
-      fmt::format("SELECT quote_ident(relname), indisvalid FROM pg_index JOIN pg_class "
-                  "ON pg_class.oid = indexrelid WHERE indrelid = {}::regclass",
-                  quote_literal(step.table_name))));
+      "SELECT quote_ident(i.relname), quote_ident(nspname), quote_ident(t.relname) FROM pg_index "
+      "JOIN pg_class i ON i.oid = indexrelid JOIN pg_class t ON t.oid = indrelid "
+      "JOIN pg_namespace n ON n.oid = t.relnamespace WHERE NOT indisvalid"));
   for (const client::Row& index : indexes) {
-    const auto is_created_by = [&](std::string_view command) {
-      return step.statement.starts_with(fmt::format("{} {} ", command, index.at(0)));
-    };
-    const std::string alteration = "ALTER TABLE " + step.table_name;
-    const bool is_constraint = is_created_by(alteration + " ADD CONSTRAINT");
-    if (!is_constraint && !is_created_by("CREATE INDEX") && !is_created_by("CREATE UNIQUE INDEX")) {
-      continue;
+    const std::string& name = index.at(0);
+    // Release 0.1.0 did not qualify table names.
+    for (const std::string& table : {index.at(1) + "." + index.at(2), index.at(2)}) {
+      const auto is_created_by = [&](std::string_view command) {
+        return statement.starts_with(fmt::format("{} {} ON {} ", command, name, table));
+      };
+      if (statement.starts_with(fmt::format("ALTER TABLE {} ADD CONSTRAINT {} ", table, name))) {
+        // CREATE INDEX finishes its incomplete index, but ADD CONSTRAINT does not.
+        TRY(connection.execute(fmt::format("ALTER TABLE {} DROP CONSTRAINT {}", table, name)));
+      } else if (!is_created_by("CREATE INDEX") && !is_created_by("CREATE UNIQUE INDEX")) {
+        continue;
+      }
+      return make_error(ErrorCode::kUnavailable, "index {} is incomplete", name);
     }
-    if (index.at(1) == "t") return {};
-    // CREATE INDEX finishes its incomplete index, but ADD CONSTRAINT does not.
-    if (is_constraint) TRY(connection.execute(alteration + " DROP CONSTRAINT " + index.at(0)));
   }
-  Result<client::Rows> result = connection.execute(step.statement);
-  if (result) return {};
-  // The earlier commit has been decided since the query.
-  if (is_repetition_error(result.error())) result.error()->code = ErrorCode::kUnavailable;
-  return Failure(result.error());
+  return {};
 }
 
 // An online build is several transactions, so no transaction id gives its outcome. A statement of a
@@ -68,9 +68,11 @@ Result<void> execute_statement(client::Connection& connection, const BackupStep&
   connection.set_timeout(kStatementTimeout);
   bool is_in_doubt = false;
   const auto attempt_statement = [&]() -> Result<void> {
-    if (is_in_doubt && step.stage == "indexes") return repeat_index_build(connection, step);
     const Result<client::Rows> result = connection.execute(step.statement);
-    if (result || (is_in_doubt && is_repetition_error(result.error()))) return {};
+    if (result) return {};
+    if (is_in_doubt && is_repetition_error(result.error())) {
+      return check_index_build(connection, step.statement);
+    }
     return Failure(result.error());
   };
   return client::retry_transient_errors([&] {
