@@ -16,8 +16,9 @@ From the tester's reading: `ArchiveHolds::restore_hold` fills only `restored_hol
 
 ## Fix
 
-Open. No fix was attempted, for lack of time.
+A restored hold is reported without entries, and only a node without any hold of that archive adopts it. Reporting it as an
+ordinary hold was rejected: each restart of one node would renew the hold of an archiver that is long gone.
 
 ## Test
 
-`tests/known_issues/archive_hold_not_shared_after_full_restart.py`, an expected failure.
+`tests/regressions/archive_hold_not_shared_after_full_restart.py` and `ArchiveHoldsTest`.

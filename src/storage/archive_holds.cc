@@ -32,6 +32,13 @@ void ArchiveHolds::restore_hold(std::uint64_t archive_id, MonotonicTime now) {
 void ArchiveHolds::merge_reports(std::span<const ArchiveHoldReport> reports, MonotonicTime now) {
   for (const ArchiveHoldReport& report : reports) {
     const Hold reported{report.archived, now - Duration(report.age_microseconds)};
+    if (reported.archived == Snapshot()) {
+      // A restored hold must not renew one whose age is known.
+      if (!holds_.contains(report.archive_id)) {
+        restored_holds_.try_emplace(report.archive_id, reported.renewal_time + kHoldLifetime);
+      }
+      continue;
+    }
     Hold& hold = holds_.try_emplace(report.archive_id, reported).first->second;
     restored_holds_.erase(report.archive_id);
     if (now - hold.renewal_time < kSilentArchiverAge) continue;
@@ -53,6 +60,11 @@ std::vector<ArchiveHoldReport> ArchiveHolds::create_reports(MonotonicTime now) c
   for (const auto& [archive_id, hold] : holds_) {
     const Duration age = now - hold.renewal_time;
     if (age <= kHoldLifetime) reports.push_back({archive_id, hold.archived, age.count()});
+  }
+  for (const auto& [archive_id, expiry_time] : restored_holds_) {
+    const Duration remaining = expiry_time - now;
+    if (remaining < 2 * kAgeMargin) continue;
+    reports.push_back({archive_id, Snapshot(), (kHoldLifetime - remaining).count()});
   }
   return reports;
 }

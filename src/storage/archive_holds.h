@@ -16,7 +16,8 @@ class ArchiveHolds {
   static constexpr std::uint64_t kUnknownArchiveId = 0;
 
   void renew_hold(std::uint64_t archive_id, const Snapshot& archived, MonotonicTime now);
-  // Adds a hold from before a restart. Its age is unknown, so it is not reported.
+  // Adds a hold from before a restart. Its age is unknown, so it is reported without
+  // entries, and only a node that has no hold of the archive adopts it.
   void restore_hold(std::uint64_t archive_id, MonotonicTime now);
   void merge_reports(std::span<const ArchiveHoldReport> reports, MonotonicTime now);
   void remove_expired_holds(MonotonicTime now);

@@ -1,8 +1,6 @@
 """After a full restart, the nodes do not pass a stopped archiver's hold to replaced replicas.
 
 The archive then has a gap after under a minute and under 1 MB of log. --control omits the restart.
-
-Depends on timing.
 """
 import argparse
 import shutil
