@@ -17,6 +17,8 @@ add_layer_test(base)
 
 add_layer_test(runtime)
 add_layer_test(platform)
+# See platform/system_call_failure_test.cc.
+target_link_options(platform_test PRIVATE LINKER:--wrap=open,--wrap=fsync,--wrap=epoll_ctl)
 
 add_layer_test(page)
 add_layer_test(btree)

@@ -48,6 +48,11 @@ void BufferedSocket::enable_tls(std::shared_ptr<TlsSession> session, std::string
   add_input(all_wire_input);
 }
 
+void BufferedSocket::end_output() {
+  const std::lock_guard transport_lock(transport_mutex_);
+  has_output_ended_ = true;
+}
+
 void BufferedSocket::handle_events(std::uint32_t events) {
   const std::lock_guard transport_lock(transport_mutex_);
   if ((events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0 && !std::exchange(has_hung_up_, true)) {
@@ -61,6 +66,15 @@ void BufferedSocket::receive() {
   const std::lock_guard transport_lock(transport_mutex_);
   is_input_paused_ = false;
   receive_locked();
+}
+
+void BufferedSocket::abort_connection(const Error& cause) {
+  shutdown(get_descriptor(), SHUT_RDWR);
+  {
+    const std::lock_guard transport_lock(transport_mutex_);
+    end_input(cause);
+  }
+  handle_events(EPOLLHUP);
 }
 
 void BufferedSocket::receive_locked() {
@@ -123,6 +137,7 @@ bool BufferedSocket::flush_locked() {
     // The output buffer stays full while the peer does not read, which bounds wire_output_.
     if (!TRY(send_wire_output())) return false;
     TRY(take_output());
+    if (has_output_ended_ && tls_ != nullptr) tls_->close(wire_output_);
     return send_wire_output();
   }();
   if (!is_sent) {

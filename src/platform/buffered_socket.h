@@ -67,10 +67,16 @@ class BufferedSocket final : public PollHandler,
   // first bytes to decrypt.
   void enable_tls(std::shared_ptr<TlsSession> session, std::string_view wire_input);
 
+  // Makes flush end the TLS session after the buffered output. No append_output may follow.
+  void end_output();
+
   // For any thread:
 
   void handle_events(std::uint32_t events) override;
   void receive();
+
+  // Ends the input with cause, and makes all further output fail.
+  void abort_connection(const Error& cause);
 
   // Returns false if the kernel's buffer is full. An event then continues the flush.
   bool flush();
@@ -112,6 +118,7 @@ class BufferedSocket final : public PollHandler,
   bool is_output_blocked_ = false;
   bool is_input_paused_ = false;
   bool has_input_ended_ = false;
+  bool has_output_ended_ = false;
   // The end of input is pending, so a short read does not mean that another event will follow.
   bool has_hung_up_ = false;
 };

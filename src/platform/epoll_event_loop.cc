@@ -75,7 +75,7 @@ HybridClock& get_process_clock() {
 class EpollEventLoop::State {
  public:
   State(EpollEventLoop& loop, std::size_t core_count) : io_scheduler(loop, core_count) {
-    poller.add(alarm_.get_number(), EPOLLIN, nullptr);
+    CHECK(poller.add(alarm_.get_number(), EPOLLIN, nullptr).has_value());
   }
 
   void add_timer(MonotonicTime deadline, Task task) {

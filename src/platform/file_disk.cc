@@ -20,11 +20,13 @@ struct WritableFile {
 
 Result<WritableFile> open_writable_file(const std::filesystem::path& path) {
   constexpr int kFlags = O_WRONLY | O_CREAT | O_DSYNC;
-  Result<FileDescriptor> descriptor = open_file(path, kFlags | O_DIRECT);
+  int error_number = 0;
+  Result<FileDescriptor> descriptor = open_file(path, kFlags | O_DIRECT, &error_number);
   // Some file systems, such as tmpfs before Linux 6.6, refuse O_DIRECT.
-  if (!descriptor) descriptor = TRY(open_file(path, kFlags));
+  if (!descriptor && error_number == EINVAL) descriptor = open_file(path, kFlags);
+  WritableFile file{path, TRY(std::move(descriptor))};
   TRY(sync_parent_directory(path));
-  return WritableFile{path, std::move(*descriptor)};
+  return file;
 }
 
 class FileDisk final : public Disk {
@@ -45,8 +47,8 @@ class FileDisk final : public Disk {
   }
 
   Result<std::string> read_file(const std::string& name) override {
-    TRY(open_file(directory_ / name, O_RDONLY));
-    Result<std::string> contents = read_whole_file(directory_ / name);
+    const FileDescriptor file = TRY(open_file(directory_ / name, O_RDONLY));
+    Result<std::string> contents = read_to_end(file, directory_ / name);
     // Unlike a file that does not open, as with a wrong owner, this one has an unreadable block.
     if (!contents) contents.error()->code = ErrorCode::kDataCorrupted;
     return contents;

@@ -51,7 +51,7 @@ class Handshake {
     }
     TRY(check_identity([&](NodeId, const std::string& name) { return name == peer_name; }));
     TRY(connection_.stream.write_frame(create_proof("initiator")));
-    TRY(verify_proof("acceptor"));
+    TRY(verify_proof("acceptor", TRY(read_frame())));
     return std::move(connection_);
   }
 
@@ -61,7 +61,8 @@ class Handshake {
     TRY(connection_.stream.write_frame(encode(local_)));
     TRY(negotiate_version());
     TRY(check_identity(is_certificate_of));
-    const Result<void> verdict = verify_proof("initiator");
+    // An empty frame reports a wrong secret, so a failed read must not send one.
+    const Result<void> verdict = verify_proof("initiator", TRY(read_frame()));
     const Result<void> reply =
         connection_.stream.write_frame(verdict ? create_proof("acceptor") : "");
     TRY(verdict);
@@ -118,8 +119,8 @@ class Handshake {
                         compute_hmac(role, local_, remote_, credentials_.tzdata_version)});
   }
 
-  Result<void> verify_proof(std::string_view role) {
-    const Proof proof = decode<Proof>(TRY(read_frame())).value_or(Proof());
+  Result<void> verify_proof(std::string_view role, std::string_view frame) {
+    const Proof proof = decode<Proof>(frame).value_or(Proof());
     if (!are_secrets_equal(proof.hmac, compute_hmac(role, remote_, local_, proof.tzdata_version))) {
       return make_error(ErrorCode::kInvalidAuthorization, "peer has a different cluster secret{}",
                         channel_ ? ", or a proxy terminates TLS between the nodes" : "");

@@ -67,7 +67,9 @@ void IoScheduler::update_assignment(Assignment& assignment) {
   if (assignment.poller == &poller) return;
   if (assignment.poller != nullptr) unassign(assignment);
   assignment.poller = &poller;
-  poller.add(assignment.socket->get_descriptor(), BufferedSocket::kEvents, assignment.socket.get());
+  BufferedSocket& socket = *assignment.socket;
+  const Result<void> result = poller.add(socket.get_descriptor(), BufferedSocket::kEvents, &socket);
+  if (!result) socket.abort_connection(result.error());
 }
 
 // The first of several threads serves the node links, so that frames do not wait behind replies.
@@ -109,6 +111,7 @@ void IoScheduler::run_on_assigned_thread(const Assignment& assignment, Task task
 
 void IoScheduler::close_socket(Assignment assignment) {
   assignment.socket->set_observer(nullptr);
+  assignment.socket->end_output();
   // The loop flushes, because the process may be about to exit.
   if (assignment.socket->flush()) {
     unassign(assignment);

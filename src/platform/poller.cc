@@ -3,6 +3,7 @@
 #include <sys/eventfd.h>
 
 #include <span>
+#include <system_error>
 #include <thread>
 
 #include "base/check.h"
@@ -21,16 +22,20 @@ constexpr Duration kPollInterval = std::chrono::microseconds(50);
 Poller::Poller()
     : epoll_(epoll_create1(EPOLL_CLOEXEC)), wake_up_event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   // Each write is a new edge, so the counter need not be read.
-  add(wake_up_event_.get_number(), EPOLLIN, nullptr);
+  CHECK(add(wake_up_event_.get_number(), EPOLLIN, nullptr).has_value());
 }
 
-void Poller::add(int descriptor, std::uint32_t events, PollHandler* handler) {
+Result<void> Poller::add(int descriptor, std::uint32_t events, PollHandler* handler) {
   epoll_event event{.events = events | EPOLLET, .data = {.ptr = handler}};
-  CHECK(epoll_ctl(epoll_.get_number(), EPOLL_CTL_ADD, descriptor, &event) == 0, "errno {}", errno);
+  if (epoll_ctl(epoll_.get_number(), EPOLL_CTL_ADD, descriptor, &event) == 0) return {};
+  CHECK(errno == ENOSPC || errno == ENOMEM, "errno {}", errno);
+  return make_error(ErrorCode::kConnectionFailure, "epoll_ctl failed: {}",
+                    std::generic_category().message(errno));
 }
 
 void Poller::remove(int descriptor) {
-  CHECK(epoll_ctl(epoll_.get_number(), EPOLL_CTL_DEL, descriptor, nullptr) == 0, "errno {}", errno);
+  CHECK(epoll_ctl(epoll_.get_number(), EPOLL_CTL_DEL, descriptor, nullptr) == 0 || errno == ENOENT,
+        "errno {}", errno);
 }
 
 void Poller::post(Task task) {

@@ -30,8 +30,10 @@ class Poller {
   Poller();
 
   // Reports the current readiness of descriptor, and every later change. handler must outlive a
-  // call of poll or wait that is running when descriptor is removed or closed.
-  void add(int descriptor, std::uint32_t events, PollHandler* handler);
+  // call of poll or wait that is running when descriptor is removed or closed. Fails if the kernel
+  // lacks memory, or at the limit fs.epoll.max_user_watches.
+  Result<void> add(int descriptor, std::uint32_t events, PollHandler* handler);
+  // Has no effect after a failed add.
   void remove(int descriptor);
 
   // Queues task without waking the thread, so that a batch of tasks needs only one wake_up.
@@ -78,12 +80,16 @@ class Poller {
 class DescriptorWatch final : private PollHandler {
  public:
   DescriptorWatch(Poller& poller, int descriptor, std::uint32_t events, Task callback)
-      : poller_(poller), descriptor_(descriptor), callback_(std::move(callback)) {
-    poller.add(descriptor, events, this);
-  }
+      : poller_(poller),
+        descriptor_(descriptor),
+        callback_(std::move(callback)),
+        status_(poller.add(descriptor, events, this)) {}
   DescriptorWatch(const DescriptorWatch&) = delete;
   DescriptorWatch& operator=(const DescriptorWatch&) = delete;
   ~DescriptorWatch() override { poller_.remove(descriptor_); }
+
+  // After an error, callback is never called.
+  [[nodiscard]] Result<void> get_status() const { return status_; }
 
  private:
   void handle_events(std::uint32_t /*events*/) override { callback_(); }
@@ -91,6 +97,7 @@ class DescriptorWatch final : private PollHandler {
   Poller& poller_;
   int descriptor_;
   Task callback_;
+  Result<void> status_;
 };
 
 }  // namespace quorate

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <initializer_list>
 
+#include "base/check.h"
 #include "platform/poller.h"
 #include "runtime/file.h"
 
@@ -24,7 +25,9 @@ class SignalWatch {
                  while (read(descriptor_.get_number(), &signal, sizeof signal) > 0) {
                    handler();
                  }
-               }) {}
+               }) {
+    CHECK(watch_.get_status().has_value());
+  }
 
   // Later signals have their default action.
   void unblock_signals() const { pthread_sigmask(SIG_UNBLOCK, &signals_, nullptr); }

@@ -83,6 +83,7 @@ Result<void> wait_for_connection(EpollEventLoop& loop, int descriptor, Duration 
     has_ended = true;
     waiter->notify();
   });
+  TRY(watch.get_status());
   loop.schedule(timeout, [waiter] { waiter->notify(); });
   waiter->wait();
   int error_number = ETIMEDOUT;
@@ -157,7 +158,9 @@ class SocketListener final : public TcpListener {
     acceptor_->watch =
         std::make_unique<DescriptorWatch>(loop_.get_poller(), acceptor_->descriptor.get_number(),
                                           EPOLLIN, [this] { schedule_accepts(Duration::zero()); });
-    return {};
+    Result<void> status = acceptor_->watch->get_status();
+    if (!status) close();
+    return status;
   }
 
   void close() override { acceptor_ = nullptr; }

@@ -83,6 +83,12 @@ Result<void> TlsSession::encrypt(std::string_view plaintext, std::string& wire_o
   return make_error(ErrorCode::kConnectionFailure, "TLS: the peer started another handshake");
 }
 
+void TlsSession::close(std::string& wire_output) {
+  if (has_failed_ || (SSL_get_shutdown(ssl_) & SSL_SENT_SHUTDOWN) != 0) return;
+  begin_call({}, wire_output);
+  SSL_shutdown(ssl_);
+}
+
 Result<TlsChannel> TlsSession::get_channel() const {
   constexpr std::string_view kLabel = "EXPORTER-Channel-Binding";
   std::array<unsigned char, 32> binding{};
@@ -108,6 +114,7 @@ Result<void> TlsSession::check_status(int status) {
   if (error == SSL_ERROR_ZERO_RETURN) {
     return make_error(ErrorCode::kConnectionFailure, "connection closed by peer");
   }
+  has_failed_ = true;
   return make_error(ErrorCode::kConnectionFailure, "TLS: {}",
                     reason != nullptr ? reason : "unknown error");
 }

@@ -32,6 +32,9 @@ class TlsSession {
 
   Result<void> encrypt(std::string_view plaintext, std::string& wire_output);
 
+  // Appends close_notify, unless the session has failed. No encrypt may follow.
+  void close(std::string& wire_output);
+
   // Fails unless the handshake is complete.
   [[nodiscard]] Result<TlsChannel> get_channel() const;
 
@@ -44,6 +47,8 @@ class TlsSession {
   Result<void> check_status(int status);
 
   SSL* ssl_;
+  // OpenSSL forbids SSL_shutdown after a fatal error.
+  bool has_failed_ = false;
   // What OpenSSL reads and writes during the current call.
   std::string_view wire_input_;
   std::string* wire_output_ = nullptr;

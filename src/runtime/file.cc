@@ -23,10 +23,11 @@ FileDescriptor::~FileDescriptor() {
   if (number_ >= 0) close(number_);
 }
 
-Result<FileDescriptor> open_file(const std::filesystem::path& path, int flags) {
+Result<FileDescriptor> open_file(const std::filesystem::path& path, int flags, int* error_number) {
   const int number = open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR);
-  if (number < 0) return make_file_error("open", path);
-  return FileDescriptor(number);
+  if (number >= 0) return FileDescriptor(number);
+  if (error_number != nullptr) *error_number = errno;
+  return make_file_error("open", path);
 }
 
 Result<void> write_at_offset(const FileDescriptor& file, const std::filesystem::path& path,
@@ -43,6 +44,10 @@ Result<void> write_at_offset(const FileDescriptor& file, const std::filesystem::
 
 Result<std::string> read_whole_file(const std::filesystem::path& path) {
   const FileDescriptor file = TRY(open_file(path, O_RDONLY));
+  return read_to_end(file, path);
+}
+
+Result<std::string> read_to_end(const FileDescriptor& file, const std::filesystem::path& path) {
   std::string contents;
   if (struct stat status{}; fstat(file.get_number(), &status) == 0)
     contents.reserve(status.st_size);
@@ -126,8 +131,12 @@ Result<void> remove_directory(const std::filesystem::path& path) {
 Result<void> ensure_directory(const std::filesystem::path& path) {
   if (path.empty() || is_existing_path(path)) return {};
   TRY(ensure_directory(path.parent_path()));
-  if (mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) return make_file_error("create", path);
-  return sync_parent_directory(path);
+  const bool is_created = mkdir(path.c_str(), S_IRWXU) == 0;
+  if (!is_created && errno != EEXIST) return make_file_error("create", path);
+  Result<void> result = sync_parent_directory(path);
+  // A retry would take an existing directory for a durable one.
+  if (!result && is_created) rmdir(path.c_str());
+  return result;
 }
 
 Result<void> sync_parent_directory(const std::filesystem::path& path) {

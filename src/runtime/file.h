@@ -33,13 +33,16 @@ class FileDescriptor {
   int number_;
 };
 
-// flags are those of open(2). O_CLOEXEC is implied.
-Result<FileDescriptor> open_file(const std::filesystem::path& path, int flags);
+// flags are those of open(2). O_CLOEXEC is implied. A failure sets *error_number, if not null.
+Result<FileDescriptor> open_file(const std::filesystem::path& path, int flags,
+                                 int* error_number = nullptr);
 
 // Writes all of data at offset. path is for error messages.
 Result<void> write_at_offset(const FileDescriptor& file, const std::filesystem::path& path,
                              std::uint64_t offset, std::string_view data);
 
+// path is for error messages.
+Result<std::string> read_to_end(const FileDescriptor& file, const std::filesystem::path& path);
 Result<std::string> read_whole_file(const std::filesystem::path& path);
 
 // Asks the kernel to drop the file's synced data from its cache. Ignores errors.

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/codec.h"
 #include "base/probe.h"
 #include "platform/certificates.h"
 #include "platform/tcp.h"
@@ -237,6 +238,22 @@ TEST_F(TcpNetworkTest, HandshakeChecksSecretFingerprintAndIdentity) {
   Credentials other_topology = valid;
   ++other_topology.fingerprint;
   EXPECT_THAT(call_second_node(other_topology).error()->message, HasSubstr("cluster file"));
+}
+
+TEST_F(TcpNetworkTest, LateProofIsNotRejectedAsAWrongSecret) {
+  const Credentials credentials = create_credentials(kControlClientId);
+  std::string sqlstate;
+  FiberGroup fibers(first_->loop, std::size_t{1} << 20U);
+  fibers.spawn([&] {
+    FramedStream stream(connect_tcp(first_->loop, nodes_[1].address, nullptr, 60s).value());
+    EXPECT_TRUE(is_success(stream.write_frame(
+        encode(credentials.protocol_versions.newest) + encode(credentials.fingerprint) +
+        encode(credentials.local_id) + encode(std::string("nonce")))));
+    EXPECT_TRUE(is_success(stream.read_frame(kMaxMessageBytes, 60s)));
+    sqlstate = get_result_sqlstate(stream.read_frame(kMaxMessageBytes, 60s));
+  });
+  ASSERT_TRUE(run_nodes_until([&] { return !sqlstate.empty(); }));
+  EXPECT_EQ(sqlstate, "08006");
 }
 
 TEST_F(TcpNetworkTest, NegotiatesTheProtocolVersion) {
