@@ -1,5 +1,6 @@
 install(TARGETS quorate COMPONENT runtime)
 install(DIRECTORY docs/ DESTINATION share/doc/quorate COMPONENT runtime)
+install(DIRECTORY packaging/monitoring DESTINATION share/quorate COMPONENT runtime)
 
 # These hold absolute paths, so they belong to the Debian package only.
 install(FILES packaging/quorate-storage@.service packaging/quorate-writer@.service

@@ -8,6 +8,7 @@ import os
 import shutil
 import socket
 import subprocess
+import tomllib
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -53,10 +54,18 @@ def base_port():
 
 
 @pytest.fixture(scope="session")
-def run_cluster_command(tmp_path_factory, base_port):
-    """Starts a cluster, and returns a function that runs `quorate cluster` on it."""
-    data_directory = tmp_path_factory.mktemp("cluster") / "data"
+def data_directory(tmp_path_factory):
+    return tmp_path_factory.mktemp("cluster") / "data"
 
+
+@pytest.fixture
+def cluster_config(run_cluster_command, data_directory):
+    return tomllib.loads((data_directory / "cluster.toml").read_text())
+
+
+@pytest.fixture(scope="session")
+def run_cluster_command(data_directory, base_port):
+    """Starts a cluster, and returns a function that runs `quorate cluster` on it."""
     def run(*arguments):
         command = [BUILD_DIRECTORY / "quorate", "cluster", *arguments, "--data-dir", data_directory]
         return subprocess.check_output(command, text=True)
