@@ -3,6 +3,7 @@
 #include <cstdlib>
 
 #include "storage/page_keys.h"
+#include "storage/version_directory.h"
 
 namespace quorate::simulation {
 namespace {
@@ -135,10 +136,14 @@ void Scenario::wipe(const Nodes& nodes) {
   }
 }
 
+// The write numbers stay, because a running node would take their loss for damage.
 void Scenario::erase_directory(NodeId node) {
-  std::erase_if(get_cluster().get_device(node).image.store_entries, [](const auto& entry) {
-    return entry.first.front() == static_cast<char>(KeyKind::kBucket);
-  });
+  for (auto& [key, entry] : get_cluster().get_device(node).image.store_entries) {
+    if (key.front() != static_cast<char>(KeyKind::kBucket)) continue;
+    for (std::string& value : entry.values) {
+      value = encode_write_numbers(decode_write_numbers(value));
+    }
+  }
 }
 
 void Scenario::restart(const Nodes& nodes) {
