@@ -6,6 +6,7 @@ each figure for every round. Run it under taskset, so that servers and clients s
 """
 
 import argparse
+import os
 import re
 import signal
 import sys
@@ -76,6 +77,7 @@ def describe_runs(runs: list[Run]) -> str:
 def finish_background_work(server: Server) -> None:
     server.execute_sql("VACUUM (FREEZE, ANALYZE)", "CHECKPOINT")
     wait_for_standbys(server)
+    os.sync()
 
 
 def optimize_tables(server: Server) -> None:
@@ -157,6 +159,10 @@ class Measurement:
             return measure_run(client_count, rate, SELECTION_SECONDS, SELECTION_SECONDS)
 
         def measure_full_run(client_count: int, rate: float = 0) -> Run:
+            # The writes of a search would otherwise cause a checkpoint during this run.
+            if rate and label in PEERS:
+                for server in generator.servers:
+                    finish_background_work(server)
             return measure_run(client_count, rate, self.options.warmup,
                                self.options.seconds or case.seconds)
 

@@ -8,6 +8,7 @@ namespace {
 constexpr std::int64_t kTotalCount = 12;
 // Variables::status selects one.
 constexpr std::int64_t kSeriesCount = 8;
+constexpr std::int64_t kDocumentSeriesId = 1;
 
 // The rows have the keys 1 to row_count, followed by initial_values.
 TableData define_rows(const std::string& table, std::int64_t row_count,
@@ -22,12 +23,12 @@ TableData define_rows(const std::string& table, std::int64_t row_count,
 
 Result<Completion> issue_number(ProcedureSession& session, const Variables& variables) {
   const std::string last_number = TRY(session.execute_with_parameters(
-      "SELECT last_number FROM number_series WHERE id = $1 FOR UPDATE", variables.status));
+      "SELECT last_number FROM number_series WHERE id = $1 FOR UPDATE", kDocumentSeriesId));
   const std::int64_t number = TRY(parse_integer(last_number)) + 1;
   TRY(session.execute_with_parameters("UPDATE number_series SET last_number = $1 WHERE id = $2",
-                                      number, variables.status));
+                                      number, kDocumentSeriesId));
   TRY(session.execute_with_parameters("INSERT INTO documents VALUES ($1, $2, $3)",
-                                      variables.request_id, variables.status, number));
+                                      variables.request_id, kDocumentSeriesId, number));
   return Completion::kCommit;
 }
 
