@@ -17,7 +17,7 @@ bool is_descendant(const ArchiveState& start, const ArchiveState& state) {
 
 bool may_share_history(const EntryHeader& left, const EntryHeader& right) {
   return !make_entry_history(left.position, left.low_water_mark)
-              .contradicts(make_entry_history(right.position, right.low_water_mark));
+              .conflicts_with(make_entry_history(right.position, right.low_water_mark));
 }
 
 }  // namespace
