@@ -16,7 +16,8 @@ the item's own join, not with every input that is written before it.
 ## Fix
 
 `follows_volatile_lateral` is deleted, because [the item now runs once for each driving row](single-evaluation.md) in any join order.
-The planner also flattens `a, b JOIN LATERAL c` into one chain, so that the same holds for a `LEFT JOIN`.
+The planner also flattens `a, b JOIN LATERAL c` into one chain, and applies an `EXISTS` on the earlier items first.
+Without that, a `LEFT JOIN LATERAL` ran 30 times for two rows.
 
 ## Test
 

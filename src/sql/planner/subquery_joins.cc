@@ -5,6 +5,7 @@
 #include "sql/plan/traversal.h"
 #include "sql/plan/vector_operations.h"
 #include "sql/planner/estimate.h"
+#include "sql/planner/optimizer.h"
 
 namespace quorate::planner {
 namespace {
@@ -111,6 +112,12 @@ std::optional<std::vector<plan::Column>> find_inner_keys(const Semijoin& join,
   return keys;
 }
 
+bool joins_memoized_lateral(const Node& node) {
+  return is_any_of<plan::Join>(node) &&
+         contains_node(node.inputs[1], plan::is_any_of<plan::Memoize>) &&
+         plan::has_intersection(get_outer_slots(node.inputs[1]), get_written_slots(node.inputs[0]));
+}
+
 class SubqueryJoiner {
  public:
   SubqueryJoiner(Node outer, const OrderRequest& order) : outer_(std::move(outer)), order_(order) {}
@@ -212,6 +219,18 @@ bool has_independent_input(const Plan& plan, const Expression& conjunct) {
 
 Node join_subqueries(const Plan& plan, Node input, std::vector<Expression>& conjuncts,
                      const OrderRequest& order) {
+  // A test of the left rows comes first, so that the lateral item has no side effect for the
+  // others.
+  if (joins_memoized_lateral(input)) {
+    const SlotSet right_slots = get_written_slots(input.inputs[1]);
+    std::vector<Expression> right_conjuncts =
+        plan::take_elements(conjuncts, [&](const Expression& conjunct) {
+          return plan::has_intersection(get_read_slots(conjunct), right_slots);
+        });
+    const OrderRequest left_order = restrict_order(order, get_written_slots(input.inputs[0]));
+    input.inputs[0] = join_subqueries(plan, std::move(input.inputs[0]), conjuncts, left_order);
+    plan::append_elements(std::move(right_conjuncts), conjuncts);
+  }
   SubqueryJoiner joiner(std::move(input), order);
   for (auto conjunct = conjuncts.begin(); conjunct != conjuncts.end();) {
     const auto list_filters = [&] {

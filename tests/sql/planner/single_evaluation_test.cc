@@ -68,6 +68,18 @@ TEST_F(SingleEvaluationTest, LateralSearchBehindAnUnrelatedTableStartsOnceForEac
   }
 }
 
+TEST_F(SingleEvaluationTest, EarlierItemNarrowsALateralItemInANestedJoin) {
+  for (const char* join : {"JOIN", "LEFT JOIN"}) {
+    query_column("SELECT setval('numbers', 1, false)");
+    query_column(
+        fmt::format("SELECT n FROM details d, jobs j {} LATERAL (SELECT nextval('numbers') n, "
+                    "j.id) l ON true WHERE j.id = d.job_id AND EXISTS (SELECT FROM queues WHERE id "
+                    "IN (1, 2) AND id = d.job_id)",
+                    join));
+    EXPECT_THAT(query_column("SELECT currval('numbers')"), ElementsAre("2")) << join;
+  }
+}
+
 TEST_F(SingleEvaluationTest, LateralRowsAreNotStoredIfNoDrivingRowRepeats) {
   for (const char* items :
        {"jobs j", "generate_series(1, 9) j (id)", "jobs j JOIN queues ON queues.id = j.queue_id"}) {
