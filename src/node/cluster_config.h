@@ -57,6 +57,8 @@ struct ClusterConfig {
   std::optional<std::uint32_t> replace_after_s;
   std::optional<std::uint32_t> repair_mb_per_s;
   std::optional<std::uint32_t> log_retention_mb;
+  // Limits the cold logs of a storage node further than its free space does.
+  std::optional<std::uint32_t> cold_log_mb;
   std::optional<std::uint32_t> disk_reserve_mb;
   std::optional<std::uint32_t> writer_work_mem_mb;
   std::optional<std::filesystem::path> tls_directory;

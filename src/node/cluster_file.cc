@@ -140,6 +140,7 @@ constexpr std::array kOptionalIntegers = {
     OptionalInteger{"replace_after_s", &ClusterConfig::replace_after_s, kMaxReplaceAfterSeconds},
     OptionalInteger{"repair_mb_per_s", &ClusterConfig::repair_mb_per_s, 100'000},
     OptionalInteger{"log_retention_mb", &ClusterConfig::log_retention_mb, kMaxCacheMb},
+    OptionalInteger{"cold_log_mb", &ClusterConfig::cold_log_mb, 100'000'000},
     OptionalInteger{"disk_reserve_mb", &ClusterConfig::disk_reserve_mb, 100'000'000},
     OptionalInteger{"writer_work_mem_mb", &ClusterConfig::writer_work_mem_mb, kMaxCacheMb},
 };

@@ -48,20 +48,23 @@ void add_restart_state(const StorageStatus& status, NodeReport& report) {
 class StorageService final : public NodeService {
  public:
   StorageService(const NodeEnvironment& environment, std::unique_ptr<Disk> disk,
-                 std::unique_ptr<KeyValueStore> store)
+                 std::unique_ptr<Disk> cold_disk, std::unique_ptr<KeyValueStore> store)
       : loop_(environment.loop),
         data_directory_(*environment.data_directory),
         reserve_mb_(environment.config.disk_reserve_mb),
+        cold_log_mb_(environment.config.cold_log_mb),
         disk_(std::move(disk)),
+        cold_disk_(std::move(cold_disk)),
         store_(std::move(store)),
         node_(get_topology(environment.config), environment.node.id,
-              get_storage_options(environment), loop_, environment.network, *disk_, *store_),
+              get_storage_options(environment), loop_, environment.network, *disk_, *cold_disk_,
+              *store_),
         backup_source_(loop_, node_, data_directory_.get_path() / "archived") {}
 
   Result<void> start() override {
-    poll_free_space();
     backup_source_.start();
     TRY(node_.start());
+    poll_free_space();
     // Until the node has been ready once, a crash repeats the creation.
     if (data_directory_.is_new_volume()) {
       clear_marker_when([this] { return node_.get_status().is_ready; },
@@ -79,6 +82,7 @@ class StorageService final : public NodeService {
     NodeReport report{.is_ready = status.is_ready && status.has_quorum && !status.is_disk_stalled,
                       .metrics = {{"disk_stalled", status.is_disk_stalled ? 1U : 0U},
                                   {"log_bytes", status.log_bytes},
+                                  {"cold_log_bytes", node_.get_logs().get_cold_logs().get_bytes()},
                                   {"held_attempt_bytes", status.held_attempt_bytes},
                                   {"applied_entries", count_entries(status.applied)},
                                   {"checkpointed_entries", count_entries(status.checkpointed)},
@@ -140,15 +144,42 @@ class StorageService final : public NodeService {
   }
 
  private:
-  void poll_free_space() {
+  struct DiskSpace {
+    std::uintmax_t capacity = 0;
+    std::uintmax_t available = 0;
+    std::uintmax_t reserve = 0;
+  };
+
+  [[nodiscard]] std::optional<DiskSpace> measure_space(const std::filesystem::path& path) const {
     std::error_code error;
-    const auto space = std::filesystem::space(data_directory_.get_path(), error);
-    const std::uintmax_t reserve = reserve_mb_ ? std::uintmax_t{*reserve_mb_} << 20U
-                                               : space.capacity / 100 * kDefaultReservePercent;
-    if (error || space.available < reserve) {
+    const auto space = std::filesystem::space(path, error);
+    if (error) return std::nullopt;
+    return DiskSpace{.capacity = space.capacity,
+                     .available = space.available,
+                     .reserve = reserve_mb_ ? std::uintmax_t{*reserve_mb_} << 20U
+                                            : space.capacity / 100 * kDefaultReservePercent};
+  }
+
+  // The cold logs leave the reserve, and half of the other space, to the WAL and the pages.
+  void limit_cold_logs(const DiskSpace& space, std::uint64_t cold_bytes) {
+    std::uint64_t capacity =
+        (std::max(space.available + cold_bytes, space.reserve) - space.reserve) / 2;
+    if (cold_log_mb_) capacity = std::min(capacity, std::uint64_t{*cold_log_mb_} << 20U);
+    node_.set_cold_log_capacity(capacity);
+  }
+
+  void poll_free_space() {
+    std::optional<DiskSpace> space = measure_space(data_directory_.get_path());
+    if (const std::optional<DiskSpace> wal_space = measure_space(data_directory_.get_wal_path())) {
+      const std::uint64_t cold_bytes = node_.get_logs().get_cold_logs().get_bytes();
+      limit_cold_logs(*wal_space, cold_bytes);
+      // Cold logs shrink as the pages on their file system grow, so they must not prevent a repair.
+      if (space && space->capacity == wal_space->capacity) space->available += cold_bytes;
+    }
+    if (!space || space->available < space->reserve) {
       free_space_ = FreeSpace::kBelowReserve;
     } else {
-      free_space_ = space.available < 2 * reserve ? FreeSpace::kLow : FreeSpace::kAmple;
+      free_space_ = space->available < 2 * space->reserve ? FreeSpace::kLow : FreeSpace::kAmple;
     }
     node_.set_free_space(free_space_);
     loop_.schedule(kSpacePollInterval, [this] { poll_free_space(); });
@@ -168,8 +199,10 @@ class StorageService final : public NodeService {
   EventLoop& loop_;
   DataDirectory& data_directory_;
   std::optional<std::uint32_t> reserve_mb_;
+  std::optional<std::uint32_t> cold_log_mb_;
   FreeSpace free_space_ = FreeSpace::kAmple;
   std::unique_ptr<Disk> disk_;
+  std::unique_ptr<Disk> cold_disk_;
   std::unique_ptr<KeyValueStore> store_;
   StorageNode node_;
   BackupSource backup_source_;
@@ -183,13 +216,16 @@ Result<std::unique_ptr<NodeService>> create_storage_service(const NodeEnvironmen
   const std::size_t cache_mb = environment.options.cache_mb.value_or(
       environment.config.storage_cache_mb.value_or(kDefaultCacheMb));
   std::unique_ptr<Disk> disk = TRY(open_file_disk(environment.loop, directory.get_wal_path()));
+  std::unique_ptr<Disk> cold_disk = TRY(open_file_disk(environment.loop, directory.get_wal_path()));
   std::unique_ptr<KeyValueStore> store =
       create_rocksdb_store(environment.loop, directory.get_pages_path(), cache_mb << 20U);
   if (DiskFaultInjector* const injector = environment.disk_fault_injector) {
     disk = injector->decorate(std::move(disk));
+    cold_disk = injector->decorate(std::move(cold_disk));
     store = injector->decorate(std::move(store));
   }
-  return std::make_unique<StorageService>(environment, std::move(disk), std::move(store));
+  return std::make_unique<StorageService>(environment, std::move(disk), std::move(cold_disk),
+                                          std::move(store));
 }
 
 }  // namespace quorate

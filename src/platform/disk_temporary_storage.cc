@@ -32,18 +32,6 @@ Result<FileRef> create_unlinked_file(const std::filesystem::path& directory) {
   return std::make_shared<const UnlinkedFile>(path, std::move(descriptor));
 }
 
-Result<std::string> read_range(const UnlinkedFile& file, std::uint64_t offset, std::size_t size) {
-  std::string bytes(size, '\0');
-  for (std::size_t position = 0; position < size;) {
-    const ssize_t byte_count =
-        TEMP_FAILURE_RETRY(pread(file.descriptor.get_number(), &bytes[position], size - position,
-                                 static_cast<off_t>(offset + position)));
-    if (byte_count <= 0) return make_file_error("read", file.path, byte_count < 0 ? errno : EIO);
-    position += byte_count;
-  }
-  return bytes;
-}
-
 // Returns nullopt unless the kernel's cache has all of the range. Never waits for the disk.
 std::optional<std::string> read_cached_range(const UnlinkedFile& file, std::uint64_t offset,
                                              std::size_t size) {
@@ -84,7 +72,9 @@ class DiskTemporaryFile final : public TemporaryFile {
     if (std::optional<std::string> bytes = read_cached_range(*file_, offset, size)) {
       return std::move(*bytes);
     }
-    return workers_.call([file = file_, offset, size] { return read_range(*file, offset, size); });
+    return workers_.call([file = file_, offset, size] {
+      return read_at_offset(file->descriptor, file->path, offset, size);
+    });
   }
 
  private:

@@ -29,6 +29,22 @@ Result<WritableFile> open_writable_file(const std::filesystem::path& path) {
   return file;
 }
 
+class DescriptorReader final : public FileReader {
+ public:
+  DescriptorReader(std::filesystem::path path, FileDescriptor descriptor, std::uint64_t size)
+      : path_(std::move(path)), descriptor_(std::move(descriptor)), size_(size) {}
+
+  [[nodiscard]] std::uint64_t get_size() const override { return size_; }
+  Result<std::string> read_range(std::uint64_t offset, std::size_t size) override {
+    return read_at_offset(descriptor_, path_, offset, size);
+  }
+
+ private:
+  std::filesystem::path path_;
+  FileDescriptor descriptor_;
+  std::uint64_t size_;
+};
+
 class FileDisk final : public Disk {
  public:
   FileDisk(EpollEventLoop& loop, std::filesystem::path directory)
@@ -52,6 +68,22 @@ class FileDisk final : public Disk {
     // Unlike a file that does not open, as with a wrong owner, this one has an unreadable block.
     if (!contents) contents.error()->code = ErrorCode::kDataCorrupted;
     return contents;
+  }
+
+  Result<std::uint64_t> get_file_size(const std::string& name) override {
+    std::error_code error;
+    const std::uint64_t size = std::filesystem::file_size(directory_ / name, error);
+    if (error) return make_file_error("stat", directory_ / name, error.value());
+    return size;
+  }
+
+  void query_file(const std::string& name, FileQuery query, Completion<void> completion) override {
+    auto execute_query = [this, name, query = std::move(query)]() mutable -> Result<void> {
+      const std::uint64_t size = TRY(get_file_size(name));
+      DescriptorReader reader(directory_ / name, TRY(open_file(directory_ / name, O_RDONLY)), size);
+      return query(reader);
+    };
+    worker_.submit(std::move(execute_query), std::move(completion));
   }
 
   void write_durably(const std::string& name, std::uint64_t offset, std::string data,

@@ -356,9 +356,13 @@ struct ArchiveHoldReport {
 
 // T1
 struct CheckpointReport {
-  // The sender will not read these entries again. Its page store holds all their records, except
-  // for incomplete_segments.
+  // The sender will not fetch these entries again. Its page store holds all their records, except
+  // for the gaps of incomplete_segments.
   Snapshot checkpointed;
+  // The sender will not request these entries for a gap either (T4).
+  Snapshot backfilled;
+  // E5
+  bool are_pages_verified = false;
   // In ascending order.
   std::vector<SegmentHolding> incomplete_segments;
   std::vector<ArchiveHoldReport> archive_holds;
@@ -367,6 +371,25 @@ struct CheckpointReport {
 // The sender's logs are full until these entries are checkpointed.
 struct CheckpointRequest {
   Snapshot entries;
+};
+
+// T4. Asks a log replica for the records of the first entries in a range of chosen ones.
+struct BackfillRequest {
+  Slot slot = 0;
+  Nonce nonce = 0;
+  LogIndex after_index = 0;
+  LogIndex last_index = 0;
+  // In ascending order. The records of other segments are not sent.
+  std::vector<SegmentId> segments;
+};
+
+struct BackfillReply {
+  Slot slot = 0;
+  Nonce nonce = 0;
+  // The last entry that the reply covers. It equals after_index if the sender lacks the first one.
+  LogIndex last_index = 0;
+  // Encoded pairs of a PageId and a PageRevision.
+  std::string records;
 };
 
 // T2, D2. Asks for those of the first pages in a range of one segment that changed after `since`.
@@ -477,14 +500,16 @@ struct RelayedPacket {
 };
 
 // The order of the alternatives is part of the wire format.
-using Message = std::variant<
-    VoteRequest, VoteReply, AbortNotice, CommitNotice, FenceRequest, FenceReply, ClaimUpdate,
-    TurnNotice, AppendRequest, LogStatusReport, EpochRequest, EpochReply, Heartbeat, CopyLogRequest,
-    CopyLogReply, RestartRequest, RestartReply, ChosenEntry, FetchRequest, FetchReply, SyncRequest,
-    SyncReply, PageRequest, PageReply, CheckpointReport, CopyPagesRequest, CopyPagesReply,
-    ForeignAbortNotice, WatchRequest, WatchReply, CheckpointRequest, MembershipNotice, MemberStatus,
-    HandoverRequest, HandoverReply, PageComparison, SnapshotHold, LinkReport, RelayedPacket,
-    LostEntryNotice, TickCountNotice, ForcedRestartNotice, MembershipRequest>;
+using Message =
+    std::variant<VoteRequest, VoteReply, AbortNotice, CommitNotice, FenceRequest, FenceReply,
+                 ClaimUpdate, TurnNotice, AppendRequest, LogStatusReport, EpochRequest, EpochReply,
+                 Heartbeat, CopyLogRequest, CopyLogReply, RestartRequest, RestartReply, ChosenEntry,
+                 FetchRequest, FetchReply, SyncRequest, SyncReply, PageRequest, PageReply,
+                 CheckpointReport, CopyPagesRequest, CopyPagesReply, ForeignAbortNotice,
+                 WatchRequest, WatchReply, CheckpointRequest, MembershipNotice, MemberStatus,
+                 HandoverRequest, HandoverReply, PageComparison, SnapshotHold, LinkReport,
+                 RelayedPacket, LostEntryNotice, TickCountNotice, ForcedRestartNotice,
+                 MembershipRequest, BackfillRequest, BackfillReply>;
 
 // What the network carries.
 struct Packet {

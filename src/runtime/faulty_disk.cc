@@ -50,6 +50,17 @@ class DiskFaultInjector::FaultyDisk final : public Disk {
 
   Result<std::string> read_file(const std::string& name) override { return disk_->read_file(name); }
 
+  Result<std::uint64_t> get_file_size(const std::string& name) override {
+    return disk_->get_file_size(name);
+  }
+
+  void query_file(const std::string& name, FileQuery query, Completion<void> completion) override {
+    injector_.submit(/*needs_space=*/false, std::move(completion),
+                     [this, name, query = std::move(query)](auto finish) mutable {
+                       disk_->query_file(name, std::move(query), std::move(finish));
+                     });
+  }
+
   void write_durably(const std::string& name, std::uint64_t offset, std::string data,
                      Completion<void> completion) override {
     injector_.submit(/*needs_space=*/true, std::move(completion),

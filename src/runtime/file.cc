@@ -42,6 +42,19 @@ Result<void> write_at_offset(const FileDescriptor& file, const std::filesystem::
   return {};
 }
 
+Result<std::string> read_at_offset(const FileDescriptor& file, const std::filesystem::path& path,
+                                   std::uint64_t offset, std::size_t size) {
+  std::string bytes(size, '\0');
+  for (std::size_t position = 0; position < size;) {
+    const ssize_t byte_count =
+        TEMP_FAILURE_RETRY(pread(file.get_number(), &bytes[position], size - position,
+                                 static_cast<off_t>(offset + position)));
+    if (byte_count <= 0) return make_file_error("read", path, byte_count < 0 ? errno : EIO);
+    position += byte_count;
+  }
+  return bytes;
+}
+
 Result<std::string> read_whole_file(const std::filesystem::path& path) {
   const FileDescriptor file = TRY(open_file(path, O_RDONLY));
   return read_to_end(file, path);

@@ -41,6 +41,10 @@ Result<FileDescriptor> open_file(const std::filesystem::path& path, int flags,
 Result<void> write_at_offset(const FileDescriptor& file, const std::filesystem::path& path,
                              std::uint64_t offset, std::string_view data);
 
+// Fails unless the file has size bytes at offset. path is for error messages.
+Result<std::string> read_at_offset(const FileDescriptor& file, const std::filesystem::path& path,
+                                   std::uint64_t offset, std::size_t size);
+
 // path is for error messages.
 Result<std::string> read_to_end(const FileDescriptor& file, const std::filesystem::path& path);
 Result<std::string> read_whole_file(const std::filesystem::path& path);

@@ -5,9 +5,8 @@
 namespace quorate {
 namespace {
 
-const SegmentGap* find_gap(const std::vector<SegmentGap>& gaps, SegmentId segment) {
-  const auto gap = std::ranges::lower_bound(gaps, segment, {}, &SegmentGap::segment);
-  return gap != gaps.end() && gap->segment == segment ? &*gap : nullptr;
+auto find_gaps(const std::vector<SegmentGap>& gaps, SegmentId segment) {
+  return std::ranges::equal_range(gaps, segment, {}, &SegmentGap::segment);
 }
 
 }  // namespace
@@ -17,15 +16,15 @@ bool Checkpoint::lists_segment(SegmentId segment) const {
 }
 
 bool Checkpoint::is_complete(SegmentId segment) const {
-  return lists_segment(segment) && find_gap(gaps, segment) == nullptr;
+  return lists_segment(segment) && find_gaps(gaps, segment).empty();
 }
 
-Snapshot Checkpoint::get_held(SegmentId segment) const {
+Snapshot Checkpoint::get_held(SegmentId segment, const Snapshot& filled) const {
   if (!lists_segment(segment)) return {};
   Snapshot held = get_indexes(logs);
-  if (const SegmentGap* const gap = find_gap(gaps, segment)) {
+  for (const SegmentGap& gap : find_gaps(gaps, segment)) {
     for (Slot slot = 0; slot < kSlotCount; ++slot) {
-      if (gap->missing[slot] > 0) held[slot] = gap->held[slot];
+      if (gap.missing[slot] > filled[slot]) held[slot] = std::min(held[slot], gap.held[slot]);
     }
   }
   return held;

@@ -47,7 +47,8 @@ struct SegmentGap {
   // log without a gap.
   Snapshot held;
   Snapshot missing;
-  // A closed snapshot that the segment holds. Pages that have not changed since need no copying.
+  // A closed snapshot that the segment holds, except for its earlier gaps. Pages that have not
+  // changed since need no copying.
   Snapshot closed_snapshot;
 
   bool operator==(const SegmentGap&) const = default;
@@ -59,15 +60,16 @@ struct Checkpoint {
   AppliedLogs logs;
   // A closed snapshot that `logs` includes.
   Snapshot closed_snapshot;
-  // Both in ascending order.
+  // Both in ascending order. The gaps of one segment are in log order.
   std::vector<SegmentId> segments;
   std::vector<SegmentGap> gaps;
 
   [[nodiscard]] bool lists_segment(SegmentId segment) const;
   [[nodiscard]] bool is_complete(SegmentId segment) const;
 
-  // Returns the entries of which the page store holds every record for segment.
-  [[nodiscard]] Snapshot get_held(SegmentId segment) const;
+  // Returns the longest prefix of each log of which the page store holds every record for segment,
+  // apart from the gaps within `filled`.
+  [[nodiscard]] Snapshot get_held(SegmentId segment, const Snapshot& filled = {}) const;
 
   bool operator==(const Checkpoint&) const = default;
 };

@@ -1,6 +1,7 @@
 #include "storage/cluster_progress.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 namespace quorate {
@@ -52,15 +53,8 @@ Snapshot ClusterProgress::get_held(NodeId node, SegmentId segment) const {
 }
 
 Snapshot ClusterProgress::get_droppable_entries() const {
-  // A segment that is complete everywhere is no further behind than its representative.
-  std::set<SegmentId> segments(representative_segments_.begin(), representative_segments_.end());
-  for (const auto& [node, report] : reports_) {
-    for (const SegmentHolding& holding : report.incomplete_segments) {
-      segments.insert(holding.segment);
-    }
-  }
   Snapshot droppable = make_unbounded_snapshot();
-  for (const SegmentId segment : segments) {
+  for (const SegmentId segment : representative_segments_) {
     droppable.intersect(get_droppable_entries(segment));
   }
   return droppable;
@@ -69,8 +63,13 @@ Snapshot ClusterProgress::get_droppable_entries() const {
 Snapshot ClusterProgress::get_droppable_entries(SegmentId segment) const {
   const ReplicaSet& replicas = context_.get_placement().get_segment_replicas(segment);
   std::array<Snapshot, kReplicaCount> holdings;
-  std::ranges::transform(replicas, holdings.begin(),
-                         [&](NodeId node) { return get_held(node, segment); });
+  // An entry in a replica's gap has been dropped already, or else that replica counts as lost.
+  std::ranges::transform(replicas, holdings.begin(), [&](NodeId node) {
+    const auto report = reports_.find(node);
+    return report != reports_.end() && report->second.are_pages_verified
+               ? report->second.checkpointed
+               : Snapshot();
+  });
   Snapshot droppable;
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     std::array<LogIndex, kReplicaCount> indexes{};
@@ -79,9 +78,6 @@ Snapshot ClusterProgress::get_droppable_entries(SegmentId segment) const {
     std::ranges::sort(indexes, std::ranges::greater());
     droppable[slot] = indexes.at(kQuorum - 1);
   }
-  // Dropping these gives no replica a new gap, so it reduces no redundancy. Without this, the logs
-  // would fill up while three replicas copy pages.
-  droppable.unite(get_consumed_entries(replicas));
   return droppable;
 }
 
@@ -91,6 +87,15 @@ Snapshot ClusterProgress::get_consumed_entries() const {
     consumed.intersect(get_consumed_entries(nodes));
   }
   return consumed;
+}
+
+Snapshot ClusterProgress::get_backfilled_entries() const {
+  Snapshot backfilled = make_unbounded_snapshot();
+  for (const NodeId node : std::views::join(context_.get_placement().get_node_classes())) {
+    const auto report = reports_.find(node);
+    backfilled.intersect(report == reports_.end() ? Snapshot() : report->second.backfilled);
+  }
+  return backfilled;
 }
 
 Snapshot ClusterProgress::get_consumed_entries(std::span<const NodeId> nodes) const {

@@ -42,6 +42,8 @@ class ClusterProgress {
 
   // Returns the entries that no replica, learner or archiver will read any more.
   [[nodiscard]] Snapshot get_consumed_entries() const;
+  // Returns the entries that no replica or learner will read from the cold logs.
+  [[nodiscard]] Snapshot get_backfilled_entries() const;
   // Returns the entries that each of nodes has checkpointed, gaps notwithstanding.
   [[nodiscard]] Snapshot get_consumed_entries(std::span<const NodeId> nodes) const;
 

@@ -72,20 +72,13 @@ void CommitLog::mark_chosen(LogPosition position) {
     history_.chosen_index = position.index;
 }
 
-void CommitLog::truncate_through(const EntryHeader& header) {
-  CHECK(header.position.index >= base_.position.index);
-  EntryHeader base = header;
-  if (!contains(base.position)) {
-    history_.erase_entries_after(history_.chosen_index);
-    skip_through(base, history_);
-    return;
-  }
-  for (LogIndex index = base_.position.index; index < base.position.index; ++index) {
-    bytes_ -= entries_.front().get_bytes();
-    entries_.pop_front();
-  }
-  base_ = std::move(base);
-  history_.chosen_index = std::max(history_.chosen_index, base_.position.index);
+LogEntry CommitLog::take_first_entry() {
+  CHECK(base_.position.index < history_.chosen_index);
+  LogEntry entry = std::move(entries_.front());
+  entries_.pop_front();
+  bytes_ -= entry.get_bytes();
+  base_ = entry.header;
+  return entry;
 }
 
 void CommitLog::skip_through(const EntryHeader& header, LogHistory history) {

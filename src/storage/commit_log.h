@@ -55,8 +55,8 @@ class CommitLog {
   // Records that position, which need not be in this log, is chosen.
   void mark_chosen(LogPosition position);
 
-  // Makes the chosen entry header the base. If the log does not contain it, drops every entry.
-  void truncate_through(const EntryHeader& header);
+  // Drops the first entry, which must be chosen, and returns it.
+  LogEntry take_first_entry();
   // Drops every entry, and makes the chosen entry header, which is of history, the base.
   void skip_through(const EntryHeader& header, LogHistory history);
 

@@ -115,8 +115,8 @@ class DurableLog {
   // Erases the entries that restart discards (R5). Requires that it keeps the base.
   void erase_discarded_entries(const ForcedRestart& restart);
 
-  // Drops chosen entries from memory. They stay in the WAL until the next write_state.
-  void truncate_through(LogIndex index) { log_.truncate_through(log_.get_header(index)); }
+  // See CommitLog. The entry stays in the WAL until the next write_state.
+  LogEntry take_first_entry() { return log_.take_first_entry(); }
 
   // Makes every earlier WAL record obsolete, except those of the retained entries.
   void write_state();

@@ -130,8 +130,11 @@ Result<void> check_segments(const Placement& placement, const PresentLogs& logs,
       return make_quorum_refusal(replica_count, fmt::format("replicas of segment {}", segment));
     }
     Snapshot held;
-    for (const NodeId node : placement.get_segment_sources(segment)) {
-      if (disks.contains(node)) held.unite(disks.at(node).checkpoint.get_held(segment));
+    // T2: a replica whose gap the others can fill also supplies the entries after that gap.
+    for (std::optional<Snapshot> previous; std::exchange(previous, held) != held;) {
+      for (const NodeId node : placement.get_segment_sources(segment)) {
+        if (disks.contains(node)) held.unite(disks.at(node).checkpoint.get_held(segment, held));
+      }
     }
     if (!held.includes(truncated)) {
       return make_restart_refusal(fmt::format(

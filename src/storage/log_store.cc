@@ -8,6 +8,7 @@
 #include "base/overloaded.h"
 #include "base/probe.h"
 #include "storage/entry_digests.h"
+#include "storage/log_backfiller.h"
 
 namespace quorate {
 
@@ -16,6 +17,7 @@ Result<Membership> LogStore::open(const Topology& topology) {
   CHECK(options_.max_log_bytes > options_.log_retention_bytes,
         "max_log_bytes {} must exceed log_retention_bytes {}", options_.max_log_bytes,
         options_.log_retention_bytes);
+  cold_logs_.open();
   Membership membership;
   bool is_disk_empty = true;
   HistoryGuard& guard = context_.get_history_guard();
@@ -300,6 +302,31 @@ void LogStore::record_applied(NodeId witness, const LogPositions& applied) {
   }
 }
 
+void LogStore::handle(NodeId sender, const BackfillRequest& request) {
+  const LogReplica* const replica = find_replica(request.slot);
+  // E4: the log of a replica that is not active may be of another history.
+  if (replica == nullptr || !replica->get_restart().is_active()) return;
+  const CommitLog& log = replica->get_log().get_entries();
+  if (request.after_index >= log.get_base().position.index) {
+    const std::vector<LogEntry> entries =
+        log.read_entries(request.after_index, options_.transfer_bytes, /*includes_unchosen=*/false);
+    context_.send(sender, create_backfill_reply(request, entries));
+    return;
+  }
+  const auto send_reply = [this, sender, request](Result<std::vector<LogEntry>> entries) {
+    const CommitLog* const current = find_entries(request.slot);
+    if (!entries || current == nullptr) return;
+    // E4: the files may have outlived the WAL that they came from.
+    if (!entries->empty()) {
+      const EntryHeader& last = entries->back().header;
+      const LogHistory stored = make_entry_history(last.position, last.low_water_mark);
+      if (current->get_history().conflicts_with(stored)) entries->clear();
+    }
+    context_.send(sender, create_backfill_reply(request, *entries));
+  };
+  cold_logs_.read_entries(request.slot, request.after_index, options_.transfer_bytes, send_reply);
+}
+
 void LogStore::handle_long_transfer(NodeId peer) {
   for (auto& [slot, replica] : replicas_) {
     replica.handle_long_transfer(peer);
@@ -322,8 +349,11 @@ void LogStore::tick(const Checkpoint& checkpoint) {
   if (wal_.is_suspended()) check_suspended_wal();
   if (context_.is_heartbeat_tick()) {
     report_obstacles();
-    truncate_logs(checkpoint);
-    if (!wal_.is_backlogged()) release_wal_files();
+    cold_logs_.remove_files(progress_.get_backfilled_entries(), get_base_indexes());
+    // Entries that become cold stay in the WAL until the heartbeat after their flush.
+    release_wal_files();
+    if (!cold_logs_.is_flushing()) truncate_logs(checkpoint);
+    release_wal_files();
     if (is_full()) request_checkpoints();
     start_rewrite_if_due();
   }
@@ -404,6 +434,7 @@ void LogStore::truncate_logs(const Checkpoint& checkpoint) {
 
 bool LogStore::drop_entries(const Snapshot& droppable, std::size_t retained_bytes) {
   const std::size_t initial_bytes = get_bytes();
+  const Snapshot backfilled = progress_.get_backfilled_entries();
   std::vector<std::pair<Slot, DurableLog*>> logs(logs_.begin(), logs_.end());
   std::ranges::sort(logs, std::ranges::greater(),
                     [](const auto& entry) { return entry.second->get_entries().get_bytes(); });
@@ -413,19 +444,29 @@ bool LogStore::drop_entries(const Snapshot& droppable, std::size_t retained_byte
     const LogIndex limit = std::min(droppable[slot], entries.get_chosen().index);
     while (entries.get_base().position.index < limit &&
            other_bytes + entries.get_bytes() > retained_bytes) {
-      log->truncate_through(entries.get_base().position.index + 1);
+      LogEntry entry = log->take_first_entry();
+      // Without an epoch id, a reader could not tell the entry from another history's (E5).
+      if (entry.header.position.index > backfilled[slot] &&
+          get_epoch_id(entry.header.low_water_mark) != 0) {
+        cold_logs_.append(slot, std::move(entry));
+      }
     }
   }
   return get_bytes() < initial_bytes;
 }
 
-void LogStore::release_wal_files() {
+Snapshot LogStore::get_base_indexes() const {
   Snapshot base_indexes;
-  Snapshot last_indexes;
   for (const auto& [slot, log] : logs_) {
     base_indexes[slot] = log->get_entries().get_base().position.index;
-    last_indexes[slot] = log->get_entries().get_last().index;
   }
+  return base_indexes;
+}
+
+void LogStore::release_wal_files() {
+  if (wal_.is_backlogged() || cold_logs_.is_flushing()) return;
+  const Snapshot base_indexes = get_base_indexes();
+  const Snapshot last_indexes = get_indexes(get_last_positions());
   if (std::exchange(last_seen_file_, wal_.get_current_file()) != wal_.get_current_file()) {
     file_boundaries_.push_back({.file = last_seen_file_, .last_indexes = last_indexes});
   }

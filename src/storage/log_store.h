@@ -5,6 +5,7 @@
 #include <set>
 
 #include "storage/cluster_progress.h"
+#include "storage/cold_log_store.h"
 #include "storage/forced_restart.h"
 #include "storage/log_replica.h"
 #include "storage/retired_log.h"
@@ -12,15 +13,16 @@
 
 namespace quorate {
 
-// The log replicas of one storage node, their shared WAL, and its truncation.
+// The log replicas of one storage node, their shared WAL, its truncation, and the cold logs.
 class LogStore {
  public:
-  LogStore(NodeContext& context, const StorageOptions& options, Disk& disk,
+  LogStore(NodeContext& context, const StorageOptions& options, Disk& disk, Disk& cold_disk,
            const ClusterProgress& progress)
       : context_(context),
         options_(options),
         progress_(progress),
-        wal_(context.get_loop(), disk, options.wal_file_bytes) {}
+        wal_(context.get_loop(), disk, options.wal_file_bytes),
+        cold_logs_(context.get_loop(), options, cold_disk) {}
 
   // Replays the WAL, and returns the membership that it holds. That is the initial one for a new
   // volume, and version 0 for an empty disk.
@@ -52,6 +54,9 @@ class LogStore {
   [[nodiscard]] bool has_log_capacity() const;
 
   [[nodiscard]] const WriteAheadLog& get_wal() const { return wal_; }
+  [[nodiscard]] const ColdLogStore& get_cold_logs() const { return cold_logs_; }
+  void set_cold_log_capacity(std::uint64_t byte_count) { cold_logs_.set_capacity(byte_count); }
+  // Returns the size of the entries in memory.
   [[nodiscard]] std::size_t get_bytes() const;
   [[nodiscard]] bool is_active() const;
   // See HistoryGuard::Storage::has_lost_log.
@@ -86,6 +91,7 @@ class LogStore {
 
   // checkpoint is that of this node's page store.
   void tick(const Checkpoint& checkpoint);
+  void handle(NodeId sender, const BackfillRequest& request);
   void handle_disconnect(NodeId peer);
   void handle_long_transfer(NodeId peer);
 
@@ -123,6 +129,7 @@ class LogStore {
   // retained_bytes. Returns whether it has dropped any.
   bool drop_entries(const Snapshot& droppable, std::size_t retained_bytes);
   void request_checkpoints();
+  [[nodiscard]] Snapshot get_base_indexes() const;
   void release_wal_files();
   void release_files_before(WriteAheadLog::FileSequence file);
   void start_rewrite_if_due();
@@ -132,6 +139,7 @@ class LogStore {
   const StorageOptions& options_;
   const ClusterProgress& progress_;
   WriteAheadLog wal_;
+  ColdLogStore cold_logs_;
   // Consumed by the first membership.
   std::array<ReplayedLog, kSlotCount> replayed_logs_;
   std::map<Slot, LogReplica> replicas_;

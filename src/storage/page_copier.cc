@@ -17,15 +17,6 @@ constexpr std::size_t kMaxHistoryBytes = std::size_t{16} << 20U;
 // A sweep gives up after this many replies in a row whose senders have the same page damaged.
 constexpr std::size_t kMaxDamagedReplyCount = 10 * kReplicaCount;
 
-// Returns the logs whose part of gap a replica that holds `held` can fill.
-SlotSet get_filled_slots(const SegmentGap& gap, const Snapshot& held) {
-  SlotSet slots;
-  for (Slot slot = 0; slot < kSlotCount; ++slot) {
-    slots[slot] = gap.missing[slot] > 0 && held[slot] >= gap.missing[slot];
-  }
-  return slots;
-}
-
 CopyPagesReply make_copy_reply(PageScan scan, const CopyPagesRequest& request,
                                const Snapshot& held) {
   std::erase_if(scan.pages, [&](const CopiedPage& page) {
@@ -52,11 +43,12 @@ void PageCopier::tick() {
 }
 
 void PageCopier::start_sweep() {
-  const std::map<SegmentId, SegmentGap>& gaps = inventory_.get_gaps();
+  const SegmentInventory::Gaps& gaps = inventory_.get_gaps();
   for (const auto& [segment, gap] :
        std::ranges::subrange(gaps.lower_bound(next_segment_), gaps.end())) {
-    sweep_ = {.gap = gap,
-              .slots = get_filled_slots(gap, gap.missing),
+    if (backfiller_.can_fill(gap)) continue;
+    sweep_ = {.segment = segment,
+              .closed_snapshot = gaps.lower_bound(segment)->second.closed_snapshot,
               .next_page = get_first_page(segment)};
     next_segment_ = segment;
     request_pages();
@@ -65,20 +57,29 @@ void PageCopier::start_sweep() {
   next_segment_ = 0;
 }
 
+bool PageCopier::is_source(Snapshot held) const {
+  held.intersect(sweep_.copied);
+  const auto [begin, end] = inventory_.get_gaps().equal_range(sweep_.segment);
+  for (const auto& [segment, gap] : std::ranges::subrange(begin, end)) {
+    for (Slot slot = 0; slot < kSlotCount; ++slot) {
+      if (gap.missing[slot] > 0 && held[slot] >= gap.missing[slot]) return true;
+    }
+  }
+  return false;
+}
+
 void PageCopier::request_pages() {
-  transfer_.request_pages({sweep_.next_page, get_last_page(sweep_.gap.segment)},
-                          sweep_.gap.closed_snapshot, [this](const Snapshot& held) {
-                            return (get_filled_slots(sweep_.gap, held) & sweep_.slots).any();
-                          });
+  transfer_.request_pages({sweep_.next_page, get_last_page(sweep_.segment)}, sweep_.closed_snapshot,
+                          [this](const Snapshot& held) { return is_source(held); });
 }
 
 void PageCopier::advance_sweep(const CopyPagesReply& reply) {
-  const SegmentId segment = sweep_.gap.segment;
+  const SegmentId segment = sweep_.segment;
   // The sweep passes only the pages that their source has verified (D3).
   const PageId next_page = reply.damaged_ranges.empty() ? get_next_page(reply.last_page)
                                                         : reply.damaged_ranges.front().first;
   if (next_page > sweep_.next_page) {
-    sweep_.slots &= get_filled_slots(sweep_.gap, reply.held);
+    sweep_.copied.intersect(reply.held);
     sweep_.next_page = next_page;
     sweep_.damaged_reply_count = 0;
   } else if (++sweep_.damaged_reply_count < kMaxDamagedReplyCount) {
@@ -94,7 +95,7 @@ void PageCopier::advance_sweep(const CopyPagesReply& reply) {
     request_pages();
     return;
   }
-  inventory_.fill_gap(segment, sweep_.slots);
+  inventory_.record_copy(segment, sweep_.copied);
   if (!inventory_.is_complete(segment)) PROBE("pages.copied_from_several_peers");
   if (inventory_.get_gaps().empty()) {
     PROBE("pages.finished_copy");

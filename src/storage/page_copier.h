@@ -2,8 +2,8 @@
 
 #include <optional>
 
+#include "storage/log_backfiller.h"
 #include "storage/page_transfer.h"
-#include "storage/segment_inventory.h"
 
 namespace quorate {
 
@@ -12,23 +12,23 @@ void read_copied_pages(const NodeContext& context, PageDatabase& database,
                        const CopyPagesRequest& request, std::size_t byte_limit,
                        Completion<CopyPagesReply> completion);
 
-// Fills the gaps of this node's segments by copying changed pages from their replicas (T2), and
-// serves the peers that copy pages.
+// Fills the gaps that the LogBackfiller cannot by copying changed pages from the segments' replicas
+// (T2), and serves the peers that copy pages.
 class PageCopier {
  public:
   PageCopier(NodeContext& context, const StorageOptions& options, PageDatabase& database,
-             SegmentInventory& inventory, const ClusterProgress& progress)
+             SegmentInventory& inventory, const LogBackfiller& backfiller,
+             const ClusterProgress& progress)
       : context_(context),
         options_(options),
         database_(database),
         inventory_(inventory),
+        backfiller_(backfiller),
         transfer_(context, options, database, progress,
                   [this](const CopyPagesReply& reply) { advance_sweep(reply); }) {}
 
-  // Call when the gaps have grown.
-  void abandon_sweep() { transfer_.cancel_request(); }
   void handle_membership_change() {
-    if (!inventory_.contains(sweep_.gap.segment)) abandon_sweep();
+    if (!inventory_.contains(sweep_.segment)) transfer_.cancel_request();
   }
 
   [[nodiscard]] std::uint64_t get_copied_bytes() const { return transfer_.get_copied_bytes(); }
@@ -41,9 +41,11 @@ class PageCopier {
   // One pass over a segment. No single peer need have every log checkpointed far enough, so a gap
   // can take several.
   struct Sweep {
-    SegmentGap gap;
-    // The logs whose records every reply so far has held.
-    SlotSet slots;
+    SegmentId segment = 0;
+    // See SegmentGap::closed_snapshot.
+    Snapshot closed_snapshot;
+    // The entries whose records every reply so far has held.
+    Snapshot copied = make_unbounded_snapshot();
     PageId next_page = PageId::kNone;
     // The number of replies whose sender had damage at next_page.
     std::size_t damaged_reply_count = 0;
@@ -51,6 +53,8 @@ class PageCopier {
 
   // Starts a sweep of the next segment that has a gap and a source.
   void start_sweep();
+  // Returns whether the sweep still fills a gap if it continues at a replica that holds `held`.
+  [[nodiscard]] bool is_source(Snapshot held) const;
   void request_pages();
   void advance_sweep(const CopyPagesReply& reply);
 
@@ -58,6 +62,7 @@ class PageCopier {
   const StorageOptions& options_;
   PageDatabase& database_;
   SegmentInventory& inventory_;
+  const LogBackfiller& backfiller_;
   PageTransfer transfer_;
   // The latest sweep. It has ended unless transfer_ is active.
   Sweep sweep_;

@@ -39,8 +39,7 @@ void PageStore::checkpoint_if_due(const Snapshot& applied,
   const MonotonicTime now = context_.get_time();
   const bool is_retry = write_start_time_.has_value();
   const bool is_due =
-      now >= next_checkpoint_time_ ||
-      (!is_retry && (is_urgent || active_->get_bytes() >= options_.checkpoint_bytes));
+      now >= next_checkpoint_time_ || (!is_retry && (is_urgent || is_checkpoint_size_reached()));
   if (is_writing_ || !is_due || !database_.is_open()) return;
   // The random part keeps the replicas from checkpointing in step.
   const Duration interval = options_.checkpoint_interval;

@@ -32,6 +32,9 @@ class PageStore {
   // Call when an entry is skipped instead of applied.
   void raise_floor(EntryId entry);
 
+  [[nodiscard]] bool is_checkpoint_size_reached() const {
+    return active_->get_bytes() >= options_.checkpoint_bytes;
+  }
   // While this holds, nothing more may be added, which bounds memory on a hung or full disk.
   [[nodiscard]] bool is_full() const;
 

@@ -29,8 +29,9 @@ SegmentReplica::SegmentReplica(NodeContext& context, const StorageOptions& optio
       max_held_bytes_(options.max_held_bytes),
       pages_(context, options, database),
       votes_(context, pages_, fence_),
-      inventory_(database.get_checkpoint()),
-      copier_(context, options, database, inventory_, progress),
+      inventory_(database.get_checkpoint(), options.max_gap_count),
+      backfiller_(context, pages_, inventory_),
+      copier_(context, options, database, inventory_, backfiller_, progress),
       repairer_(context, options, database, inventory_, progress),
       scrubber_(context, database, options.scrub_bytes),
       legacy_check_(context, database, progress, options),
@@ -126,6 +127,7 @@ void SegmentReplica::tick() {
   retention_.tick();
   votes_.get_claims().tick();
   legacy_check_.tick();
+  if (is_history_confirmed()) backfiller_.tick();
   copier_.tick();
   repair_damage();
   pages_.checkpoint_if_due(
@@ -170,10 +172,12 @@ bool SegmentReplica::is_checkpoint_urgent() const {
 CheckpointReport SegmentReplica::make_report() const {
   CheckpointReport report{
       .checkpointed = get_checkpointed(),
+      .backfilled = backfiller_.get_consumed_entries(database_.get_checkpoint()),
+      .are_pages_verified = legacy_check_.is_passed(),
       .archive_holds = progress_.get_archive_holds().create_reports(context_.get_time())};
   for (const SegmentId segment : get_incomplete_segments()) {
     report.incomplete_segments.push_back({segment, database_.get_checkpoint().get_held(segment)});
-    // No peer copies from a replica that holds nothing, or counts it for T1.
+    // No peer copies from a replica that holds nothing.
     if (!legacy_check_.is_passed()) report.incomplete_segments.back().held = {};
   }
   return report;
@@ -256,12 +260,13 @@ void SegmentReplica::receive_entry(Slot slot, LogEntry entry) {
 }
 
 void SegmentReplica::skip_through(Slot slot, const EntryHeader& header) {
-  PROBE("segments.skipped_truncated_entries");
   const EntryId last_skipped{.slot = slot, .index = header.position.index};
+  if (!inventory_.record_skip(applied_.at(slot).position.index, last_skipped,
+                              database_.get_checkpoint())) {
+    return;
+  }
+  PROBE("segments.skipped_truncated_entries");
   pages_.raise_floor(last_skipped);
-  inventory_.record_skip(applied_.at(slot).position.index, last_skipped,
-                         database_.get_checkpoint().closed_snapshot);
-  copier_.abandon_sweep();
   advance(slot, get_progress(header));
 }
 

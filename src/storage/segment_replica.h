@@ -42,7 +42,8 @@ class SegmentReplica final : private LogConsumer {
   // Returns the stored segments that are not complete both in memory and on disk, or are damaged.
   [[nodiscard]] std::vector<SegmentId> get_incomplete_segments() const;
   [[nodiscard]] std::uint64_t get_copied_bytes() const {
-    return copier_.get_copied_bytes() + repairer_.get_copied_bytes();
+    return copier_.get_copied_bytes() + repairer_.get_copied_bytes() +
+           backfiller_.get_copied_bytes();
   }
   [[nodiscard]] const PageScrubber& get_scrubber() const { return scrubber_; }
 
@@ -72,6 +73,7 @@ class SegmentReplica final : private LogConsumer {
   void handle(NodeId /*sender*/, const CheckpointRequest& request) {
     requested_checkpoint_.unite(request.entries);
   }
+  void handle(NodeId sender, const BackfillReply& reply) { backfiller_.handle(sender, reply); }
   void handle(NodeId sender, const CopyPagesRequest& request) {
     if (is_history_confirmed()) copier_.handle(sender, request);
   }
@@ -130,6 +132,7 @@ class SegmentReplica final : private LogConsumer {
   VotingFence fence_;
   VoteTable votes_;
   SegmentInventory inventory_;
+  LogBackfiller backfiller_;
   PageCopier copier_;
   PageRepairer repairer_;
   PageScrubber scrubber_;

@@ -49,13 +49,14 @@ void send_dependencies(NodeContext& context, const LogStore& logs) {
 }  // namespace
 
 StorageNode::StorageNode(const Topology& topology, NodeId self, StorageOptions options,
-                         EventLoop& loop, Network& network, Disk& disk, KeyValueStore& store)
+                         EventLoop& loop, Network& network, Disk& disk, Disk& cold_disk,
+                         KeyValueStore& store)
     : topology_(topology),
       options_(options),
       network_(network),
       context_(topology, self, loop, network, [this] { handle_membership_change(); }),
       progress_(context_),
-      logs_(context_, options_, disk, progress_),
+      logs_(context_, options_, disk, cold_disk, progress_),
       database_(
           loop, store, [this] { start_segments(); },
           [this] { return segments_ ? segments_->get_applied() : Snapshot(); }) {}
@@ -292,6 +293,7 @@ void StorageNode::handle_message(NodeId sender, std::string_view encoded) {
 template <typename T>
 void StorageNode::dispatch(NodeId sender, T& message) {
   if constexpr (Handles<ClusterProgress, T>) progress_.handle(sender, message);
+  if constexpr (Handles<LogStore, T>) logs_.handle(sender, message);
   if constexpr (Handles<LogReplica, T>) {
     if constexpr (OneOf<T, AppendRequest, CopyLogReply>) {
       if (!logs_.has_log_capacity()) return;

@@ -56,12 +56,13 @@ struct StorageStatus {
 class StorageNode final : private MessageReceiver, private HistoryGuard::Storage {
  public:
   StorageNode(const Topology& topology, NodeId self, StorageOptions options, EventLoop& loop,
-              Network& network, Disk& disk, KeyValueStore& store);
+              Network& network, Disk& disk, Disk& cold_disk, KeyValueStore& store);
 
   // Fails if the WAL cannot be read. Recovery continues in the background.
   Result<void> start();
 
   void set_free_space(FreeSpace free_space) { free_space_ = free_space; }
+  void set_cold_log_capacity(std::uint64_t byte_count) { logs_.set_cold_log_capacity(byte_count); }
   [[nodiscard]] ArchiveHolds& get_archive_holds() { return progress_.get_archive_holds(); }
 
   // Returns the time that the writers' clocks show, unless none has reported it recently.

@@ -18,13 +18,16 @@ struct StorageOptions {
   // The WAL moves to another file after this many bytes.
   std::size_t wal_file_bytes = std::size_t{16} << 20U;
 
-  // Log entries are kept for lagging replicas and writers up to this total. Whoever is further
-  // behind copies pages or drops its cache.
+  // Log entries are kept in memory for lagging replicas and writers up to this total. Whoever is
+  // further behind reads the cold logs, copies pages or drops its cache.
   std::size_t log_retention_bytes = std::size_t{256} << 20U;
 
   // Appends are refused while the chosen entries that cannot be dropped yet exceed this. It
   // must be above log_retention_bytes.
   std::size_t max_log_bytes = std::size_t{1024} << 20U;
+
+  // A node that has this many gaps in a segment skips no further entries until one is filled.
+  std::size_t max_gap_count = 64;
 
   // While the undecided attempts exceed this, a writer that has more than 1 / kSlotCount of it gets
   // no votes.

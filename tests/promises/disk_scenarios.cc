@@ -46,6 +46,19 @@ Result<void> wipe_fenced_nodes(FaultInjector& faults, const NodeNames& names) {
   return {};
 }
 
+Result<void> wait_for_cold_logs(FaultInjector& faults, const NodeNames& names) {
+  for (const std::string& name : names) {
+    const std::filesystem::path directory = faults.get_node(name).data_directory / "wal";
+    TRY(retry_until_success(3 * kTimeout, [&]() -> Result<void> {
+      for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+        if (entry.path().filename().string().starts_with("log-")) return {};
+      }
+      return make_error(ErrorCode::kUnavailable, "{} has no cold log file", name);
+    }));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<void> damage_all_replicas(FaultInjector& faults) {
@@ -126,6 +139,32 @@ Result<void> force_restart_without_zone(FaultInjector& faults) {
   faults.expect_full_service("a forced restart");
   TRY(faults.resume_paused_nodes());
   return wipe_fenced_nodes(faults, absent);
+}
+
+Result<void> outlast_log_retention(FaultInjector& faults) {
+  const NodeNames zone = faults.select_nodes("storage", faults.draw_zone());
+  const NodeNames others = faults.draw_nodes(faults.get_storage_nodes(), SIZE_MAX, zone);
+  TRY(faults.kill_nodes(zone));
+  TRY(wait_for_cold_logs(faults, others));
+  faults.expect_full_service("a zone behind the log retention");
+  TRY(faults.restart_nodes());
+  TRY(faults.kill_nodes({others[0]}));
+  faults.expect_full_service("a zone catches up, and another node is down");
+  TRY(faults.restore_cluster());
+
+  TRY(faults.inject_fault("partition", zone));
+  TRY(faults.kill_nodes({others[1]}));
+  TRY(faults.wipe_nodes({others[1]}));
+  TRY(faults.restart_nodes());
+  faults.expect_full_service("an empty node copies pages, and a zone is isolated");
+
+  TRY(faults.inject_fault("fill-disk", {others[2]}));
+  const Time start_time = get_current_time();
+  faults.hold_faults(1500, 3000);
+  faults.record_event(EventKind::kQuorumLoss, "a full disk in the only quorum", start_time);
+  TRY(faults.inject_fault("heal", {others[2]}));
+  faults.expect_full_service("the full disk has space again");
+  return {};
 }
 
 }  // namespace quorate::promises

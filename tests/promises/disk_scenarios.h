@@ -19,4 +19,9 @@ Result<void> exceed_loss_limit(FaultInjector& faults);
 // Forces a restart without one zone. The four other disks are intact, so no commit may be lost.
 Result<void> force_restart_without_zone(FaultInjector& faults);
 
+// Lets a zone miss more than log_retention_mb, and then needs its votes while it catches up. Needs
+// those of an empty node next, while that copies pages, and finally fills a disk of the only
+// quorum.
+Result<void> outlast_log_retention(FaultInjector& faults);
+
 }  // namespace quorate::promises

@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "runtime/file.h"
 #include "tests/support/wait.h"
 
 namespace quorate::promises {
@@ -40,6 +41,15 @@ Result<void> FaultInjector::start_cluster(int writer_count, int zone_round_trip_
   TRY(cluster_.start(start_options_ + creation_options +
                      NodeNames{"--writers", std::to_string(writer_count)}));
   nodes_ = TRY(cluster_.get_status());
+  return {};
+}
+
+Result<void> FaultInjector::add_settings(std::string_view settings) {
+  const std::filesystem::path cluster_file = cluster_.get_directory() / "cluster.toml";
+  const std::string contents = TRY(read_whole_file(cluster_file));
+  TRY(cluster_.stop());
+  TRY(replace_file(cluster_file, std::string(settings) + contents));
+  TRY(cluster_.start(start_options_));
   return {};
 }
 

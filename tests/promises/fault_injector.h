@@ -22,6 +22,8 @@ class FaultInjector {
   // creation_options are further arguments of the first `cluster start`.
   Result<void> start_cluster(int writer_count, int zone_round_trip_ms, int cache_mb,
                              const std::vector<std::string>& creation_options = {});
+  // Restarts the cluster with further lines in its cluster file.
+  Result<void> add_settings(std::string_view settings);
 
   [[nodiscard]] std::vector<std::string> get_writer_dsns() const;
   [[nodiscard]] NodeNames get_writers() const { return select_nodes("writer", ""); }

@@ -170,6 +170,7 @@ Result<std::string> record_and_check(Scenario scenario, const ScenarioOptions& o
   if (options.uses_tls) creation_options.emplace_back("--tls");
   TRY(faults.start_cluster(options.writer_count, options.zone_round_trip_ms, options.cache_mb,
                            creation_options));
+  if (scenario.settings != nullptr) TRY(faults.add_settings(scenario.settings));
   const std::vector<std::string> dsns = faults.get_writer_dsns();
   const auto recorder =
       TRY(Recorder::start_recording(dsns, options.recording_client_count, options.seed));

@@ -13,6 +13,8 @@ struct Scenario {
   Result<void> (*inject_round)(FaultInjector&) = nullptr;
   // The cluster has three storage nodes in each zone, and replaces a failed one within seconds.
   bool has_spare_nodes = false;
+  // Lines that are added to the cluster file.
+  const char* settings = nullptr;
 };
 
 const std::map<std::string, Scenario>& get_scenarios();

@@ -4,6 +4,7 @@
 
 #include "tests/simulation/excess_loss_run.h"
 #include "tests/simulation/lasting_partition.h"
+#include "tests/simulation/long_outage.h"
 #include "tests/simulation/random_cluster.h"
 #include "tests/simulation/simulation.h"
 #include "tests/simulation/workload/client_pool.h"
@@ -140,6 +141,13 @@ Result<RunSummary> run_seed(std::uint64_t seed, bool prints_trace) {
   }
   TRY(simulation.check_final_state());
   if (profile != FaultProfile::kAll) TRY(check_stability(simulation, profile, initial_epochs));
+  // A node that reaches a lowered max_gap_count stops voting until a gap is filled.
+  if (profile == FaultProfile::kAll && !options.changes_membership && !excess_loss &&
+      options.storage.max_gap_count == StorageOptions().max_gap_count &&
+      injector.get_lost_nodes().none() && random.draw_bool(0.4)) {
+    TRY(check_progress_in_long_outage(simulation, random));
+    TRY(simulation.check_final_state());
+  }
   if (!excess_loss) return summarize_run(simulation, injector);
 
   const bool has_refused = TRY(excess_loss->inject_and_check());

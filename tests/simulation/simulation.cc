@@ -42,6 +42,9 @@ Result<void> check_idle_state(SimulatedCluster& cluster, NodeId node) {
         fmt::join(status.checkpointed.indexes, ","), fmt::join(chosen.indexes, ","),
         status.log_bytes, status.held_attempt_bytes, file_count);
   }
+  if (!cluster.get_device(node).image.cold_log_files.empty()) {
+    return make_violation("node {} keeps cold log files that no node needs", get_node_index(node));
+  }
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     const LogIndex index = cluster.get_observer().get_reported_position(slot, node).index;
     if (index != chosen[slot] &&
@@ -117,7 +120,10 @@ Simulation::Simulation(const ClusterOptions& options, Dataset dataset)
     : cluster_(options), recorder_(cluster_.get_scheduler(), std::move(dataset)) {
   cluster_.add_filter([this](const Envelope& envelope) {
     const Time end_time = get_scheduler().get_time() + kTransferInterval;
-    if (envelope.get_if<CopyPagesReply>() != nullptr) copy_end_time_ = end_time;
+    if (envelope.get_if<CopyPagesReply>() != nullptr ||
+        envelope.get_if<BackfillReply>() != nullptr) {
+      copy_end_time_ = end_time;
+    }
     const MembershipVersion version = cluster_.get_placement().get_version();
     if (std::exchange(membership_version_, version) != version) {
       move_end_time_ = get_scheduler().get_time() + kMoveInterval;

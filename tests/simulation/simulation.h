@@ -65,10 +65,11 @@ class Simulation {
   // transaction is running.
   Result<void> check_final_state();
 
- private:
   // Checks that each of writers commits an increment of registers within the recovery bound.
   Result<void> check_progress(std::span<const NodeId> writers,
                               const std::vector<RegisterId>& registers);
+
+ private:
   Result<void> check_pages_are_freed(const Execution& final_read);
   // Waits until the page oracle has the base of every commit that it has seen.
   Result<void> check_dependencies_are_chosen();

@@ -42,12 +42,14 @@ TEST(CommitLogTest, ByteLimitAppliesToChosenAndUnchosenEntries) {
   EXPECT_EQ(log.read_entries(0, 1'000'000, false).size(), 2);
 }
 
-TEST(CommitLogTest, TruncationKeepsTheSuffixOnlyAfterAnEntryOfTheLog) {
+TEST(CommitLogTest, TruncationKeepsTheSuffixAndASkipDropsIt) {
   CommitLog log = make_log({1, 1, 1, 1});
-  log.truncate_through({.position = {.epoch = 1, .index = 2}});
+  log.mark_chosen({.epoch = 1, .index = 2});
+  EXPECT_EQ(log.take_first_entry().header.position, (LogPosition{1, 1}));
+  EXPECT_EQ(log.get_base().position, (LogPosition{1, 1}));
   EXPECT_EQ(log.get_last(), (LogPosition{1, 4}));
 
-  log.truncate_through({.position = {.epoch = 2, .index = 3}});
+  log.skip_through({.position = {.epoch = 2, .index = 3}}, {});
   EXPECT_EQ(log.get_last(), (LogPosition{2, 3}));
   EXPECT_EQ(log.get_bytes(), 0);
 }

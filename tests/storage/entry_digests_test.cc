@@ -30,7 +30,10 @@ TEST(EntryDigestsTest, OnlyAnEqualEntryWithACommitTimeShowsTheSameCluster) {
 
 TEST(EntryDigestsTest, DroppedEntryConflictsOnlyByALaterMembership) {
   CommitLog log = make_log(9, 100);
-  log.truncate_through(log.get_header(8));
+  log.mark_chosen(log.get_header(8).position);
+  while (log.get_base().position.index < 8) {
+    log.take_first_entry();
+  }
   EXPECT_EQ(compare_logs(log, make_log(5, 200)), DigestMatch::kUnknown);
   EXPECT_EQ(compare_logs(log, make_log(5, 200, /*version=*/2)), DigestMatch::kConflict);
 }

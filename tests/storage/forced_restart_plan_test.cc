@@ -5,24 +5,53 @@
 namespace quorate {
 namespace {
 
-TEST(ForcedRestartPlanTest, SegmentWithThreeReplicasIsRefused) {
-  Topology topology{.segment_count = kSlotCount + 1};
-  DiskSummaries disks;
-  for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
-    topology.nodes.push_back(
-        {.id = NodeId{index}, .zone = static_cast<std::uint8_t>(index % kZoneCount)});
-    for (Slot slot = 0; slot < kSlotCount; ++slot) {
-      disks[NodeId{index}].logs.push_back({.slot = slot, .is_empty = false});
+class ForcedRestartPlanTest : public testing::Test {
+ protected:
+  ForcedRestartPlanTest() {
+    Topology topology{.segment_count = kSlotCount + 1};
+    for (std::uint8_t index = 0; index < kReplicaCount; ++index) {
+      topology.nodes.push_back(
+          {.id = NodeId{index}, .zone = static_cast<std::uint8_t>(index % kZoneCount)});
+      for (Slot slot = 0; slot < kSlotCount; ++slot) {
+        disks_[NodeId{index}].logs.push_back({.slot = slot, .is_empty = false});
+      }
     }
+    membership_ = create_initial_membership(topology);
   }
-  Membership membership = create_initial_membership(topology);
-  ASSERT_TRUE(plan_forced_restart(membership, disks, 1));
+
+  Membership membership_;
+  DiskSummaries disks_;
+};
+
+TEST_F(ForcedRestartPlanTest, ReplicasMustHoldEveryTruncatedEntryBetweenThem) {
+  constexpr LogPosition kLast{.epoch = 1, .index = 30};
+  for (auto& [node, disk] : disks_) {
+    LogSummary& log = disk.logs.front();
+    log.base = log.last = log.last_closed_header.position = kLast;
+    disk.held_positions.front() = disk.checkpoint.logs.front().position = kLast;
+    for (SegmentId segment = 0; segment <= kSlotCount; ++segment) {
+      disk.checkpoint.segments.push_back(segment);
+    }
+    disk.checkpoint.gaps = {{.held = {{20}}, .missing = {{30}}}};
+  }
+  std::vector<SegmentGap>& gaps = disks_.begin()->second.checkpoint.gaps;
+  gaps = {{.held = {{2}}, .missing = {{5}}}, {.held = {{10}}, .missing = {{20}}}};
+  EXPECT_TRUE(plan_forced_restart(membership_, disks_, 1));
+
+  gaps.back().missing = {{21}};
+  const Result<ForcedRestartPlan> plan = plan_forced_restart(membership_, disks_, 1);
+  ASSERT_FALSE(plan);
+  EXPECT_THAT(plan.error()->message, testing::HasSubstr("no remaining replica of segment 0"));
+}
+
+TEST_F(ForcedRestartPlanTest, SegmentWithThreeReplicasIsRefused) {
+  ASSERT_TRUE(plan_forced_restart(membership_, disks_, 1));
 
   for (std::uint16_t zone = 0; zone < kZoneCount; ++zone) {
-    membership.groups.back().replicas.at(zone * kReplicasPerZone).node =
+    membership_.groups.back().replicas.at(zone * kReplicasPerZone).node =
         static_cast<NodeId>(kReplicaCount + zone);
   }
-  const Result<ForcedRestartPlan> plan = plan_forced_restart(membership, disks, 1);
+  const Result<ForcedRestartPlan> plan = plan_forced_restart(membership_, disks_, 1);
   ASSERT_FALSE(plan);
   EXPECT_THAT(plan.error()->message, testing::HasSubstr("3 replicas of segment 16 remain"));
 }

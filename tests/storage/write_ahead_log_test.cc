@@ -6,6 +6,7 @@
 
 #include "storage/wal_frame.h"
 #include "tests/support/manual_event_loop.h"
+#include "tests/support/memory_file_reader.h"
 
 namespace quorate {
 namespace {
@@ -19,6 +20,14 @@ class MemoryDisk final : public Disk {
     if (name == unreadable_name)
       return make_error(ErrorCode::kDataCorrupted, "cannot read {}", name);
     return files.at(name);
+  }
+
+  Result<std::uint64_t> get_file_size(const std::string& name) override {
+    return files.at(name).size();
+  }
+  void query_file(const std::string& name, FileQuery query, Completion<void> completion) override {
+    loop_.post([result = query_memory_file(files, name, query),
+                completion = std::move(completion)]() mutable { completion(result); });
   }
 
   void write_durably(const std::string& name, std::uint64_t offset, std::string data,

@@ -24,10 +24,19 @@ struct StorageProcess final : Process {
                  const Topology& topology, const StorageOptions& options, SimulatedDevice& device)
       : Process(scheduler, network, node, random),
         disk(scheduler, loop, device),
+        cold_disk(scheduler, loop, device, &DeviceImage::cold_log_files),
         store(scheduler, loop, device),
-        storage_node(topology, node, options, loop, endpoint, disk, store) {}
+        storage_node(topology, node, options, loop, endpoint, disk, cold_disk, store) {
+    poll_free_space(device);
+  }
+
+  void poll_free_space(const SimulatedDevice& device) {
+    storage_node.set_cold_log_capacity(device.cold_log_capacity);
+    loop.schedule(500ms, [this, &device] { poll_free_space(device); });
+  }
 
   SimulatedDisk disk;
+  SimulatedDisk cold_disk;
   SimulatedKeyValueStore store;
   StorageNode storage_node;
 };

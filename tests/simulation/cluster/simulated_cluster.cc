@@ -38,7 +38,7 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
       all_nodes_(storage_nodes_),
       scheduler_(options.prints_trace),
       network_(scheduler_, random_.fork()),
-      devices_(kMaxStorageNodeCount) {
+      devices_(kMaxStorageNodeCount, {.cold_log_capacity = options.cold_log_capacity}) {
   network_.set_filter(std::bind_front(&SimulatedCluster::filter_message, this));
   for (const NodeId node : storage_nodes_) {
     start_storage_node(node, /*creates_volume=*/true);

@@ -16,6 +16,8 @@ struct ClusterOptions {
   std::size_t writer_count = 2;
   std::uint32_t segment_count = 1;
   StorageOptions storage;
+  // The initial SimulatedDevice::cold_log_capacity.
+  std::uint64_t cold_log_capacity = 0;
   EngineOptions engine;
   // If positive, each client of a writer acts like a thread of its own: outside the writer's lock,
   // it is delayed with this probability wherever another thread could interfere.

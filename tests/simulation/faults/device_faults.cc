@@ -6,13 +6,13 @@
 namespace quorate::simulation {
 namespace {
 
-void corrupt_file(DeviceImage& image, Random& random) {
-  if (image.files.empty()) return;
-  const auto file = image.files.find(random.draw_element(image.files).first);
+void corrupt_file(DeviceImage::Files& files, Random& random) {
+  if (files.empty()) return;
+  const auto file = files.find(random.draw_element(files).first);
   std::string& contents = file->second;
   const std::size_t used_bytes = measure_wal_frames(contents);
   if (used_bytes == 0 || random.draw_bool(0.1)) {
-    image.files.erase(file);
+    files.erase(file);
   } else if (random.draw_bool(0.2)) {
     contents.resize(random.draw_index(used_bytes));
   } else {
@@ -22,6 +22,31 @@ void corrupt_file(DeviceImage& image, Random& random) {
         std::min(block + random.draw_size(1, kDiskBlockBytes) - 1, used_bytes - 1);
     contents[offset] = static_cast<char>(contents[offset] ^ (1U << random.draw_index(8)));
   }
+}
+
+// No safety rule depends on the cold logs, so this needs no budget.
+void corrupt_cold_logs(FaultContext& context, NodeId target) {
+  for (const NodeId node : context.draw_storage_nodes(target, kReplicaCount)) {
+    corrupt_file(context.cluster.get_device(node).image.cold_log_files, context.random);
+  }
+}
+
+void reduce_free_space(FaultContext& context, NodeId target) {
+  const std::uint64_t capacity = context.cluster.get_options().cold_log_capacity;
+  for (const NodeId node : context.draw_storage_nodes(target, kReplicaCount)) {
+    SimulatedDevice& device = context.cluster.get_device(node);
+    device.cold_log_capacity = context.random.draw_between(0, 4) * kDiskBlockBytes;
+    context.schedule_repair(context.draw_duration(),
+                            [&device, capacity] { device.cold_log_capacity = capacity; });
+  }
+}
+
+// Gaps then last into later faults.
+void stall_copies(FaultContext& context, NodeId /*target*/) {
+  const SimulatedCluster::FilterId filter = context.cluster.add_filter(
+      [](const Envelope& envelope) { return !is_copy_request(envelope); });
+  context.schedule_repair(context.random.draw_duration(500ms, 8s),
+                          [&context, filter] { context.cluster.remove_filter(filter); });
 }
 
 template <bool DeviceConditions::* kCondition>
@@ -62,7 +87,7 @@ void damage_device(FaultContext& context, NodeId node) {
     image = random.draw_element(old_images);
   } else if (random.draw_bool(0.7)) {
     damage = "corrupt in a file";
-    corrupt_file(image, random);
+    corrupt_file(image.files, random);
   } else {
     damage = "corrupt in the store";
     image.is_store_corrupt = true;
@@ -75,6 +100,9 @@ std::span<const FaultKind> get_device_faults() {
   static constexpr std::array kFaults = {
       FaultKind{"hang_devices", disable_devices<&DeviceConditions::is_hung>, 1},
       FaultKind{"fill_devices", disable_devices<&DeviceConditions::is_full>, 1},
+      FaultKind{"corrupt_cold_logs", corrupt_cold_logs, 0.3},
+      FaultKind{"reduce_free_space", reduce_free_space, 0.3},
+      FaultKind{"stall_copies", stall_copies, 0.7},
       FaultKind{"slow_files", slow_devices<&DeviceConditions::file_latency>, 0.7, true},
       FaultKind{"slow_stores", slow_devices<&DeviceConditions::store_latency>, 0.5, true},
   };

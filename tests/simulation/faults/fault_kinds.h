@@ -24,6 +24,12 @@ std::span<const FaultKind> get_device_faults();
 std::span<const FaultKind> get_store_faults();
 std::span<const FaultKind> get_membership_faults();
 
+// Returns whether a node sends the message to fill a gap or to repair pages.
+inline bool is_copy_request(const Envelope& envelope) {
+  return envelope.get_if<CopyPagesRequest>() != nullptr ||
+         envelope.get_if<BackfillRequest>() != nullptr;
+}
+
 // Returns whether the store still lacks values that it has dropped without an error.
 bool has_omitted_values(DeviceImage& image);
 

@@ -20,7 +20,11 @@ struct DeviceImage {
     bool has_merge_operand = false;
   };
 
-  std::map<std::string, std::string> files;
+  using Files = std::map<std::string, std::string>;
+
+  // Those of the WAL.
+  Files files;
+  Files cold_log_files;
   std::map<std::string, StoreEntry> store_entries;
   // Keys in damaged blocks. Reading them fails, until the store reopens and loses values of them.
   std::set<std::string> corrupt_keys;
@@ -49,6 +53,8 @@ struct DeviceConditions {
 struct SimulatedDevice {
   DeviceImage image;
   DeviceConditions conditions;
+  // The free space that the cold logs may take.
+  std::uint64_t cold_log_capacity = 0;
 };
 
 // Runs the operations of one process on a device, one at a time and in call order. An operation

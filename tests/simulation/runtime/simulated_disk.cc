@@ -2,11 +2,14 @@
 
 #include <utility>
 
+#include "tests/support/memory_file_reader.h"
+
 namespace quorate::simulation {
 
 SimulatedDisk::SimulatedDisk(Scheduler& scheduler, SimulatedEventLoop& loop,
-                             SimulatedDevice& device)
+                             SimulatedDevice& device, DeviceImage::Files DeviceImage::* files)
     : device_(device),
+      files_(device.image.*files),
       random_(loop.generate_random()),
       operations_(scheduler, loop, device.conditions, device.conditions.file_latency) {}
 
@@ -17,8 +20,8 @@ SimulatedDisk::~SimulatedDisk() {
 
 Result<std::vector<std::string>> SimulatedDisk::list_files() {
   std::vector<std::string> names;
-  names.reserve(device_.image.files.size());
-  for (const auto& [name, contents] : device_.image.files) {
+  names.reserve(files_.size());
+  for (const auto& [name, contents] : files_) {
     names.push_back(name);
   }
   random_.shuffle(names);
@@ -26,11 +29,24 @@ Result<std::vector<std::string>> SimulatedDisk::list_files() {
 }
 
 Result<std::string> SimulatedDisk::read_file(const std::string& name) {
-  const auto file = device_.image.files.find(name);
-  if (file == device_.image.files.end()) {
+  const auto file = files_.find(name);
+  if (file == files_.end()) {
     return make_error(ErrorCode::kIoError, "file {} does not exist", name);
   }
   return file->second;
+}
+
+Result<std::uint64_t> SimulatedDisk::get_file_size(const std::string& name) {
+  return files_.at(name).size();
+}
+
+void SimulatedDisk::query_file(const std::string& name, FileQuery query,
+                               Completion<void> completion) {
+  operations_.submit<void>(
+      [this, name, query = std::move(query)]() mutable {
+        return query_memory_file(files_, name, query);
+      },
+      std::move(completion));
 }
 
 void SimulatedDisk::write_durably(const std::string& name, std::uint64_t offset, std::string data,
@@ -46,7 +62,7 @@ void SimulatedDisk::remove_file(const std::string& name, Completion<void> comple
   operations_.submit<void>(
       [this, name]() -> Result<void> {
         --removal_count_;
-        device_.image.files.erase(name);
+        files_.erase(name);
         return {};
       },
       std::move(completion));
@@ -64,7 +80,7 @@ Result<void> SimulatedDisk::execute_write() {
 }
 
 void SimulatedDisk::write_bytes(const Write& write, std::size_t begin, std::size_t size) {
-  std::string& file = device_.image.files[write.name];
+  std::string& file = files_[write.name];
   if (file.size() < write.offset + begin + size) file.resize(write.offset + begin + size);
   file.replace(write.offset + begin, size, write.data, begin, size);
 }

@@ -13,13 +13,16 @@ namespace quorate::simulation {
 // progress and loses those queued behind it.
 class SimulatedDisk final : public Disk {
  public:
-  SimulatedDisk(Scheduler& scheduler, SimulatedEventLoop& loop, SimulatedDevice& device);
+  SimulatedDisk(Scheduler& scheduler, SimulatedEventLoop& loop, SimulatedDevice& device,
+                DeviceImage::Files DeviceImage::* files = &DeviceImage::files);
   SimulatedDisk(const SimulatedDisk&) = delete;
   SimulatedDisk& operator=(const SimulatedDisk&) = delete;
   ~SimulatedDisk() override;
 
   Result<std::vector<std::string>> list_files() override;
   Result<std::string> read_file(const std::string& name) override;
+  Result<std::uint64_t> get_file_size(const std::string& name) override;
+  void query_file(const std::string& name, FileQuery query, Completion<void> completion) override;
   void write_durably(const std::string& name, std::uint64_t offset, std::string data,
                      Completion<void> completion) override;
   void remove_file(const std::string& name, Completion<void> completion) override;
@@ -36,6 +39,7 @@ class SimulatedDisk final : public Disk {
   void tear_write(const Write& write);
 
   SimulatedDevice& device_;
+  DeviceImage::Files& files_;
   Random random_;
   OperationQueue operations_;
   // The writes that have not taken effect, oldest first.

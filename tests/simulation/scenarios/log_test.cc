@@ -352,7 +352,7 @@ TEST_F(TruncationTest, EntryOutlivesTheLossOfTheOnlyThreeCheckpoints) {
   EXPECT_EQ(read_number(kWriterB, kX), 1);
 }
 
-TEST_F(TruncationTest, EntriesAppliedAfterAGapDoNotCountAsCheckpoints) {
+TEST_F(TruncationTest, EntriesAppliedAfterAGapCountAsCheckpoints) {
   const Nodes copying = select_storage({4, 5});
   const RuleId no_pages = drop<CopyPagesReply>(kAnyNode, kAnyNode);
   crash(copying);
@@ -365,7 +365,7 @@ TEST_F(TruncationTest, EntriesAppliedAfterAGapDoNotCountAsCheckpoints) {
   }
   commit(kWriterA, plan_increment({kX}));
   run_for(1s);
-  EXPECT_GT(get_storage_status(get_storage_id(0)).log_bytes, 0);
+  EXPECT_EQ(get_storage_status(get_storage_id(0)).log_bytes, 0);
 
   crash(get_cluster().get_all_nodes());
   wipe(select_storage({0, 1}));
