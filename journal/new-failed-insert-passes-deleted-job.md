@@ -1,4 +1,4 @@
-# An INSERT that fails with 23505 does not protect a worker's search (open)
+# An INSERT that fails with 23505 does not protect a worker's search
 
 ## Found by
 
@@ -27,6 +27,22 @@ ordinary in most tables, so the change was not kept.
 A fix needs a marker for each key instead. An unclaimed deletion holds no named lock, so each unique violation would
 then cost a commit, also in a transaction block.
 
+## Fix
+
+The commit no longer predicts whom PostgreSQL would have blocked. It validates every `READ COMMITTED` search that
+follows a statement which wrote or locked a row. That also closes an `UPDATE` against `DO NOTHING`, a child that is
+inserted and deleted again, and a large producer's duplicate. One-shot transactions had no check at all, and now
+validate the leaves of such searches. The rival check and its three kinds of marker are deleted.
+
+## Cost
+
+A new matching job fails such a worker even if its producer needed none of the worker's locks. With only this rule,
+a worker on four pooled connections never committed, because a retry's reservation belonged to one connection.
+`LostSearches` now keeps it for the writer, by the fingerprint of the searching statement. The first statement of the
+transaction would be a worse key: many applications start every transaction with the same one. A lost search also
+reserves all its leaves at once. The three starvation scripts commit their third attempt.
+
 ## Test
 
-`tests/known_issues/failed_insert_passes_deleted_job.py`
+`tests/regressions/failed_insert_passes_deleted_job.py` and `SkipLockedTest.SearchAfterALockOrWrite*`. The cost is
+`tests/known_issues/new_job_fails_protected_search.py`.

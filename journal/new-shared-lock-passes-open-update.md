@@ -1,4 +1,4 @@
-# `FOR SHARE` commits inside an open `FOR UPDATE`, against the order of the clock (open)
+# `FOR SHARE` commits inside an open `FOR UPDATE`, against the order of the clock
 
 ## Found by
 
@@ -37,9 +37,38 @@ The attempt was not kept, because shared holders then fail each other, which the
 A logged lock is a new version of the leaf. A large or schema-changing transaction conflicts by page, and a long one
 probably outlasts the redo history from which `has_only_compatible_locks` proves that a version has only locks.
 
-Not tried: a marker outside the leaf, like `locate_duplicate_marker`, that such shared holders change and only
-exclusive holders validate.
+## Other options
+
+These were rejected by reasoning, without a trial.
+
+| Option | Objection |
+|---|---|
+| Convert the holder's locks to named locks before it reads the clock | Two commits for each row, also in tables that nobody locks shared. Every foreign key check would have to read the lock table, after a round trip |
+| The holder validates the children of its rows | A scan of the whole child table without an index, and of millions of rows for a large parent |
+| Replicas remember the read votes of committed attempts | Conflicts by page, and cannot tell a foreign key check from `FOR SHARE` |
+
+## Fix
+
+Guards (`src/txn/lock_guards.h`, rule W14). The holder arms one before it reads the clock, a shared lock disarms it,
+and the holder's commit validates it. Nobody releases a guard, so it needs no owner or epoch, and a row that only
+exclusive holders use costs no further commit. Guards are outside the row's leaf, so shared holders never fail each other.
+
+The rule depends only on the holder. A rule that also asked whether the shared holder had read the clock would miss
+`DEFAULT now()`. A foreign key check pays a hash and one lookup in the page cache until a holder of its parent table has read
+the clock, and one more validated page from then on.
+
+One holder and six shared holders on three writers, 2.5 s per run, on a busy machine. The holder stays open for 10 ms. Ranges
+are over `FOR SHARE` with `now()`, with `clock_timestamp()`, and a foreign key check:
+
+| Holder | Mispriced charges before | After | Holder's commits before | After |
+|---|---|---|---|---|
+| Interactive | 449 to 736 | 0 | 80 to 89 | 33 to 46, at most two losses in a row |
+| The same with a schema change | 229 to 1,084 | 0 | 69 to 96 | 35 to 41 |
+| One-shot | 229 to 406 | 0 | 65 to 70 | 38 to 51 |
+
+A one-shot holder first made only 2 to 16 commits, because its shared turn admitted the shared locks of its own writer. It now
+gets an exclusive turn after a loss on a guard.
 
 ## Test
 
-`tests/known_issues/shared_lock_passes_open_update.py` is an expected failure.
+`tests/regressions/shared_lock_passes_open_update.py`, `LockOrderTest` and `LockGuardTest`.

@@ -72,6 +72,10 @@ class ClientFiber {
   Result<void> synchronize();
   Result<void> wait_for_round(std::uint64_t round);
 
+  // The priority with which the runner last requested a turn.
+  void set_turn_priority(Priority priority) { turn_priority_ = priority; }
+  [[nodiscard]] Priority get_turn_priority() const { return turn_priority_; }
+
   void start_time_slice() { slice_end_.reset(); }
 
   // Lets other fibers run if this one has used up its time slice. Returns whether it did.
@@ -90,6 +94,7 @@ class ClientFiber {
   std::optional<Error> interrupt_;
   // Set by the first kAdminShutdown, and kept by later interrupts.
   std::optional<MonotonicTime> shutdown_deadline_;
+  Priority turn_priority_ = 0;
   std::uint32_t call_count_ = 0;
   std::optional<MonotonicTime> slice_end_;
 };

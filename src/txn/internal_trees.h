@@ -23,5 +23,8 @@ inline constexpr std::uint64_t kLockTreeCount = 64;
 // See key_markers.h. These have consecutive ids too.
 inline constexpr TreeId kFirstMarkerTree{(std::uint64_t{1} << 32U) + 4096};
 inline constexpr std::uint64_t kMarkerTreeCount = 4096;
+// See lock_guards.h.
+inline constexpr TreeId kFirstLockGuardTree{(std::uint64_t{1} << 32U) + 8192};
+inline constexpr std::uint64_t kLockGuardTreeCount = 4096;
 
 }  // namespace quorate

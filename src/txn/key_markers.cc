@@ -33,6 +33,7 @@ bool is_marker_tree(TreeId tree) {
 
 Result<void> change_key_marker(Transaction& transaction, TreeId tree, std::string_view key,
                                std::string_view unique_value) {
+  transaction.record_row_lock(tree, key, RowLockKind::kKeyUpdate);
   const TreeKey marker = locate_marker(tree, key);
   return transaction.write_derived(marker.tree, marker.key, unique_value);
 }
@@ -42,32 +43,6 @@ Result<bool> has_key_marker_changed(TreeReader& view, TreeReader& later_view,
   const PageRef before = TRY(find_position(view, marker.tree, marker.key)).page.image;
   const PageRef after = TRY(find_position(later_view, marker.tree, marker.key)).page.image;
   return find_value(*before, marker.key) != find_value(*after, marker.key);
-}
-
-TreeKey locate_shared_lock_marker(TreeId tree) {
-  return {get_marker_tree(tree, 0), encode(tree) + encode(kMarkersPerTree)};
-}
-
-TreeKey locate_key_conflict_marker(TreeId tree) {
-  return {get_marker_tree(tree, 0), encode(tree) + encode(kMarkersPerTree + 1)};
-}
-
-Result<void> set_shared_lock_marker(Transaction& transaction, TreeReader& view,
-                                    const TreeKey& marker) {
-  if (TRY(find_position(view, marker.tree, marker.key)).has_key(marker.key)) return {};
-  return transaction.write_derived(marker.tree, marker.key, "");
-}
-
-TreeKey locate_duplicate_marker(TreeId tree, std::string_view key) {
-  TreeKey marker = locate_marker(tree, key);
-  marker.key.push_back('\0');
-  return marker;
-}
-
-Result<void> change_duplicate_marker(Transaction& transaction, TreeId tree, std::string_view key,
-                                     std::uint64_t unique_number) {
-  const TreeKey marker = locate_duplicate_marker(tree, key);
-  return transaction.write_derived(marker.tree, marker.key, encode(unique_number));
 }
 
 Result<void> erase_key_markers(Transaction& transaction, TreeId tree) {

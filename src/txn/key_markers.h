@@ -22,21 +22,6 @@ Result<void> change_key_marker(Transaction& transaction, TreeId tree, std::strin
 Result<bool> has_key_marker_changed(TreeReader& view, TreeReader& later_view,
                                     const TreeKey& marker);
 
-// FOR SHARE writes nothing else. This marker is set by the first one on a row of tree, and stays.
-[[nodiscard]] TreeKey locate_shared_lock_marker(TreeId tree);
-// The same for an insertion that finds its key in the unique index tree. PostgreSQL would make it
-// wait for an open transaction that has erased the key.
-[[nodiscard]] TreeKey locate_key_conflict_marker(TreeId tree);
-// Sets either marker through transaction, unless view has it.
-Result<void> set_shared_lock_marker(Transaction& transaction, TreeReader& view,
-                                    const TreeKey& marker);
-
-// Changes if such an insertion finds the row at key while a session has a named lock on that row.
-// The rows of one tree share these markers by a hash.
-[[nodiscard]] TreeKey locate_duplicate_marker(TreeId tree, std::string_view key);
-Result<void> change_duplicate_marker(Transaction& transaction, TreeId tree, std::string_view key,
-                                     std::uint64_t unique_number);
-
 // Erases the markers of a tree that has been dropped.
 Result<void> erase_key_markers(Transaction& transaction, TreeId tree);
 

@@ -33,13 +33,8 @@ struct KeyRead {
   LeafConflict on_leaf_conflict = LeafConflict::kIgnore;
   // The transaction writes the key, which votes on its leaf.
   bool is_written = false;
-  // For a kSkipping read after the first writing statement under READ COMMITTED, the number of its
-  // statement. Otherwise zero.
-  std::uint32_t statement_number = 0;
-  // The number of buffered writes that precede it.
-  std::uint32_t write_count = 0;
-  // For such a read, whether a move of the snapshot has passed a row that it missed.
-  bool has_missed_row = false;
+  // It is a kSkipping read that must miss no entry up to the commit.
+  bool is_validated_search = false;
   KeyRange range;
   // The leaves that were searched. While they are unchanged, no entries have to be compared.
   absl::InlinedVector<PageRead, 1> leaves;

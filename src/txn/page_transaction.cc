@@ -59,7 +59,6 @@ PageTransaction::PageTransaction(TransactionServices& services, ClientFiber& fib
                                  const TransactionOptions& options, Visibility visibility,
                                  OpenSnapshot start)
     : writer_(services.writer),
-      scheduler_(services.scheduler),
       fiber_(fiber),
       maintenance_(services.maintenance),
       row_watches_(services.row_watches),
@@ -70,7 +69,8 @@ PageTransaction::PageTransaction(TransactionServices& services, ClientFiber& fib
       view_(writer_.get_reader(), fiber, visibility, std::move(start)),
       deferred_(services.limits),
       spiller_(writer_, fiber, view_, buffer_, services.spills),
-      freshness_(services, fiber, view_, options.requires_current_data && !options.is_strong) {
+      freshness_(services, fiber, view_, options.requires_current_data && !options.is_strong),
+      guards_(services, fiber) {
   if (visibility == Visibility::kCommitted && options.includes_pending_commits) {
     view_.include_commits(services.pending_commits);
   }
@@ -128,6 +128,7 @@ Result<void> PageTransaction::begin_statement(StatementKind kind) {
   const bool locks_rows =
       kind >= StatementKind::kLocking || (kind == StatementKind::kWrite && is_read_committed_);
   if (locks_rows && later_reads_.size() > kMaxPageCount) return make_page_limit_error();
+  validates_searches_ = is_read_committed_ && observer_ == nullptr && has_pages();
   has_locked_rows_ |= locks_rows;
   if (++statement_count_ > 1 && has_locked_rows_ && !std::exchange(validates_all_reads_, true)) {
     for (const auto& [page, read] : std::exchange(later_reads_, {})) {
@@ -216,8 +217,7 @@ Result<bool> PageTransaction::erase(TreeId tree, std::string_view key) {
 Result<void> PageTransaction::write_derived(TreeId tree, std::string_view key,
                                             std::optional<std::string_view> value) {
   if (value) TRY(check_entry_size(key, *value));
-  // The marker of shared locks, which is empty, must be on its page.
-  if (value && !value->empty() && is_marker_tree(tree)) {
+  if (value && is_marker_tree(tree)) {
     markers_.add_marker({tree, std::string(key)}, *value, buffer_.get_generation());
     return check_for_interrupt();
   }
@@ -242,18 +242,7 @@ Result<void> PageTransaction::record_shared_lock(TreeId tree, std::uint32_t rela
   if (key && TRY(has_named_lock(relation_id, *key))) {
     TRY(log_shared_lock(tree, *key));
   }
-  return set_shared_lock_marker(*this, view_, locate_shared_lock_marker(tree));
-}
-
-Result<void> PageTransaction::record_key_conflict(TreeId tree) {
-  if (has_allocated(tree)) return {};
-  return set_shared_lock_marker(*this, *this, locate_key_conflict_marker(tree));
-}
-
-Result<void> PageTransaction::record_duplicate_row(TreeId tree, std::uint32_t relation_id,
-                                                   std::string_view key) {
-  if (has_allocated(tree) || !TRY(has_named_lock(relation_id, key))) return {};
-  return change_duplicate_marker(*this, tree, key, scheduler_.make_priority());
+  return {};
 }
 
 Result<void> PageTransaction::log_shared_lock(TreeId tree, std::string_view key) {
@@ -268,8 +257,13 @@ Result<void> PageTransaction::log_shared_lock(TreeId tree, std::string_view key)
 
 Result<void> PageTransaction::apply_deferred_writes() {
   TRY(apply_deferred_entries());
-  // Only a short one-shot execution is likely to see the newest versions of the marker pages.
-  return observer_ == nullptr && !is_long() ? markers_.write_if_few(*this) : Result<void>();
+  // Only a short one-shot execution is likely to see the newest versions of markers and guards.
+  if (observer_ != nullptr || is_long()) return guards_.add_to_outdated_attempt(*this);
+  TRY(markers_.write_if_few(*this));
+  if (guards_.has_newer_guard()) return guards_.add_to_outdated_attempt(*this);
+  // A guard differs only if the view has moved to a sync point.
+  if (TRY(guards_.add_to_attempt(*this))) return view_.request_restart();
+  return {};
 }
 
 Result<void> PageTransaction::apply_deferred_entries() {
@@ -354,6 +348,7 @@ SavepointId PageTransaction::create_savepoint() {
 
 void PageTransaction::roll_back_to(SavepointId savepoint) {
   deferred_.roll_back_to(savepoint);
+  guards_.handle_rollback();
   markers_.roll_back_to(buffer_.get_generation(savepoint));
   buffer_.roll_back_to(savepoint);
   finish_rollback();
@@ -388,6 +383,7 @@ void PageTransaction::observe_leaf(TreeId tree, const PageHandle& leaf, ReadMode
   if (mode == ReadMode::kUntracked) return;
   const LeafRead read{tree, leaf.id, leaf.version, leaf.image->get_right_sibling()};
   if (observer_ != nullptr) observer_->handle_leaf(read);
+  if (mode == ReadMode::kSkipping && validates_searches_) mode = ReadMode::kValidated;
   if (mode == ReadMode::kSkipping || spiller_.is_private(leaf.id)) return;
   if (rebaser_) rebaser_->record_leaf({leaf.id, leaf.version});
   if (mode == ReadMode::kExclusive) add_to_write_set(tree, leaf);
@@ -404,7 +400,7 @@ void PageTransaction::observe_all_entries(TreeId tree, const PageHandle& leaf, R
 
 void PageTransaction::record_read(const LeafRead& read, ReadMode mode) {
   if (mode == ReadMode::kValidated || validates_all_reads_) {
-    if (buffer_.validate_page(read)) pins_.pin_page(read.page);
+    validate_leaf(read);
   } else if (statement_count_ > 1 && later_reads_.size() <= kMaxPageCount &&
              later_reads_.try_emplace(read.page, read).second) {
     pins_.pin_page(read.page);

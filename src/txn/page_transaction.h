@@ -6,6 +6,7 @@
 #include "btree/tree_size.h"
 #include "txn/deferred_writes.h"
 #include "txn/freshness_check.h"
+#include "txn/lock_guards.h"
 #include "txn/page_spiller.h"
 #include "txn/read_view.h"
 #include "txn/rebaser.h"
@@ -85,10 +86,13 @@ class PageTransaction final : public Transaction, private PageSource {
   Result<std::shared_ptr<const RowWatch>> watch_row(TreeId tree, std::string_view key) override;
   Result<void> record_shared_lock(TreeId tree, std::uint32_t relation_id,
                                   std::optional<std::string_view> key) override;
-  Result<void> record_key_conflict(TreeId tree) override;
-  Result<void> record_duplicate_row(TreeId tree, std::uint32_t relation_id,
-                                    std::string_view key) override;
-  void enforce_leaf_conflicts() override { rebaser_.reset(); }
+  void record_row_lock(TreeId tree, std::string_view key, RowLockKind kind) override {
+    guards_.record_lock(tree, key, kind);
+  }
+  bool enforce_leaf_conflicts() override {
+    rebaser_.reset();
+    return guards_.arm_guards(*this);
+  }
   Result<TreeId> create_tree() override;
   Result<void> verify_tree(TreeId tree) override;
   Result<TreeId> salvage_tree(TreeId tree) override;
@@ -108,6 +112,11 @@ class PageTransaction final : public Transaction, private PageSource {
 
   // Names the row at key, if there is one, in the redo. See shared_row_locks.h.
   Result<void> log_shared_lock(TreeId tree, std::string_view key);
+
+  // Makes the commit fail unless the leaf still has the version of read.
+  void validate_leaf(const LeafRead& read) {
+    if (buffer_.validate_page(read)) pins_.pin_page(read.page);
+  }
 
   // Confirms the leaves read so far (W10), or restarts a one-shot execution. Requires
   // FreshnessCheck::can_move_view.
@@ -171,6 +180,7 @@ class PageTransaction final : public Transaction, private PageSource {
   [[nodiscard]] bool has_writer_recovered() const {
     return writer_.get_reader().get_recovery_count() != start_.recovery_count;
   }
+  [[nodiscard]] bool has_lock_guards() const { return guards_.has_guards(); }
   [[nodiscard]] bool has_locked_rows() const { return has_locked_rows_; }
   [[nodiscard]] bool validates_all_reads() const { return validates_all_reads_; }
 
@@ -235,7 +245,6 @@ class PageTransaction final : public Transaction, private PageSource {
   void add_to_write_set(TreeId tree, const PageHandle& page);
 
   Writer& writer_;
-  ContentionScheduler& scheduler_;
   ClientFiber& fiber_;
   MaintenanceQueue& maintenance_;
   RowWatchRegistry& row_watches_;
@@ -249,11 +258,14 @@ class PageTransaction final : public Transaction, private PageSource {
   ChangedMarkers markers_;
   PageSpiller spiller_;
   FreshnessCheck freshness_;
+  LockGuards guards_;
   LeafObserver* observer_ = nullptr;
   std::unique_ptr<Rebaser> rebaser_;
 
   std::size_t statement_count_ = 0;
   bool has_locked_rows_ = false;
+  // Of a one-shot transaction. See ReadMode::kSkipping.
+  bool validates_searches_ = false;
   // Of the statements after the first, to be validated if the transaction goes on to lock rows.
   absl::flat_hash_map<PageId, LeafRead> later_reads_;
 

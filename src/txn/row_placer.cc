@@ -9,7 +9,6 @@
 #include "txn/conflict_error.h"
 #include "txn/internal_trees.h"
 #include "txn/key_markers.h"
-#include "txn/protected_searches.h"
 
 namespace quorate {
 namespace {
@@ -85,6 +84,9 @@ Result<void> RowPlacer::place_rows(PageTransaction& target) {
   }
   const bool is_replayed = transaction_.get_options().is_replayed;
   TRY(check_reads(target, /*requires_same_reads=*/false));
+  if (const auto guard = TRY(transaction_.get_guards().add_to_attempt(target))) {
+    return record_conflict(guard->first, guard->second);
+  }
   TRY(confirm_plain_reads(target));
   for (const KeyRead& read : reads) {
     if (!is_replayed && read.on_leaf_conflict == kMoveToNewLeaf)
@@ -125,28 +127,20 @@ Result<void> RowPlacer::check_reads(PageTransaction& target, bool requires_same_
 
 Result<void> RowPlacer::check_searches(PageTransaction& target, bool checks_all) {
   const std::span<const KeyRead> reads = transaction_.get_reads();
-  std::vector<ProtectedSearch> searches =
-      TRY(list_protected_searches(services_, transaction_, target,
-                                  repeats_reads_ ? ReadMode::kValidated : ReadMode::kUntracked));
-  for (const KeyRead& read : checks_all ? reads : reads.first(0)) {
-    if (read.mode == ReadMode::kSkipping) searches.push_back({.read = &read});
-  }
-  if (searches.empty()) return {};
-  const TreeKeySet untracked_keys = list_untracked_keys(reads);
-  for (const auto& [search, follows_contended_erase] : searches) {
-    TRY(check_schema(search->tree));
-    ReadView& new_view = target.get_view();
-    std::optional<std::string> key;
-    if (follows_contended_erase && search->has_missed_row) {
-      key = search->range.begin;
-    } else if (!search->has_same_leaves(new_view)) {
-      key = TRY(search->find_missed_key(view_, new_view, target, untracked_keys));
+  std::optional<TreeKeySet> untracked_keys;
+  ReadView& new_view = target.get_view();
+  for (const KeyRead& search : reads) {
+    if (search.mode != ReadMode::kSkipping || (!checks_all && !search.is_validated_search))
+      continue;
+    TRY(check_schema(search.tree));
+    if (!search.has_same_leaves(new_view)) {
+      if (!untracked_keys) untracked_keys = list_untracked_keys(reads);
+      if (const auto key = TRY(search.find_missed_key(view_, new_view, target, *untracked_keys))) {
+        return record_conflict(search.tree, TRY(find_position(new_view, search.tree, *key)).page.id,
+                               &search);
+      }
     }
-    if (key) {
-      return record_conflict(search->tree, TRY(find_position(new_view, search->tree, *key)).page.id,
-                             search);
-    }
-    if (repeats_reads_) TRY(search->validate_in(target));
+    if (repeats_reads_) TRY(search.validate_in(target));
   }
   return {};
 }
@@ -171,7 +165,6 @@ Result<bool> RowPlacer::try_move_reads(PageTransaction& target) {
     new_leaves.emplace_back(&read,
                             PageRead{leaf.id, leaf.version, leaf.image->get_right_sibling()});
   }
-  TRY(record_missed_changes(services_, transaction_, target));
   for (const auto& [read, leaf] : new_leaves) {
     read->leaves = {leaf};
   }
@@ -278,13 +271,6 @@ Result<void> RowPlacer::check_keys(const KeyRead& read, PageTransaction& target)
   }
   if (!repeats_reads_) return {};
   if (read.mode == ReadMode::kSnapshot || writes_leaf(read, transaction_.get_writes())) return {};
-  if (read.is_written && read.on_leaf_conflict == kIgnore) {
-    // The lock of a range shows in the redo, which list_protected_searches needs for an erased key.
-    const KeyRange range{read.range.begin, get_next_key(read.range.begin)};
-    return KeyRead{
-        .tree = read.tree, .kind = KeyRead::Kind::kRange, .mode = read.mode, .range = range}
-        .repeat_in(target);
-  }
   return read.repeat_in(target);
 }
 

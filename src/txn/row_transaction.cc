@@ -5,9 +5,7 @@
 #include "btree/update.h"
 #include "txn/conflict_error.h"
 #include "txn/internal_trees.h"
-#include "txn/key_markers.h"
-#include "txn/protected_searches.h"
-#include "txn/runner.h"
+#include "txn/row_placer.h"
 
 namespace quorate {
 namespace {
@@ -19,19 +17,6 @@ constexpr std::size_t kBufferPartCount = 16;
 
 bool uses_key_checks(const TransactionOptions& options) {
   return options.requires_current_data || options.is_serializable;
-}
-
-// Without RowPlacer, the commit validates the searches only from the current snapshot on. If a move
-// has passed a missed row, it must also validate the markers that would protect that search.
-Result<void> check_missed_rows(TransactionServices& services, RowTransaction& transaction) {
-  if (std::ranges::none_of(transaction.get_reads(), &KeyRead::has_missed_row)) return {};
-  const std::vector<ProtectedSearch> searches = TRY(list_protected_searches(
-      services, transaction, transaction.get_pages(), ReadMode::kValidated));
-  for (const auto& [search, follows_contended_erase] : searches) {
-    if (follows_contended_erase && search->has_missed_row)
-      return make_conflict_error("a row that an earlier SKIP LOCKED search has missed");
-  }
-  return {};
 }
 
 }  // namespace
@@ -103,6 +88,7 @@ Result<void> RowTransaction::begin_statement(StatementKind kind) {
   follows_lock_ |= kind == StatementKind::kAdvisoryLock ||
                    (options_.is_read_committed && pages_->has_locked_rows());
   follows_write_ = has_tried_to_write_;
+  follows_row_lock_ = has_row_lock_;
   has_tried_to_write_ |= kind != StatementKind::kRead;
   return pages_->begin_statement(kind);
 }
@@ -187,7 +173,7 @@ Result<bool> RowTransaction::isolate_key(TreeId tree, std::string_view key,
   }
   isolated_keys_.try_emplace({tree, std::string(key)},
                              IsolatedKey{isolated_keys_.size(), reads_.get_next_number(), watch,
-                                         use > EntryUse::kSharedLock, std::nullopt});
+                                         use > EntryUse::kSharedLock});
   return true;
 }
 
@@ -205,25 +191,7 @@ void RowTransaction::mark_isolated_reads() {
   }
 }
 
-// Private leaves would conflict on the page of a marker, so a separate transaction sets it.
-Result<void> RowTransaction::set_key_conflict_markers() {
-  for (const TreeId tree : key_conflict_trees_) {
-    if (pages_->has_allocated(tree)) continue;
-    const TreeKey marker = locate_key_conflict_marker(tree);
-    if (TRY(find_position(pages_->get_view(), marker.tree, marker.key)).has_key(marker.key))
-      continue;
-    TRY(Runner(services_).run_prerequisite(
-        [&](PageTransaction& transaction) { return transaction.record_key_conflict(tree); }));
-  }
-  return {};
-}
-
 Result<void> RowTransaction::finish_execution() {
-  TRY(set_key_conflict_markers());
-  duplicate_rows_ = TRY(select_named_rows(services_.writer, fiber_, std::move(duplicate_rows_)));
-  for (const SharedRowLock& row : duplicate_rows_) {
-    TRY(change_duplicate_marker(*this, row.tree, row.key, services_.scheduler.make_priority()));
-  }
   TRY(enforce_limits());
   reads_.end_read();
   if (!is_buffering_ && !savepoints_.empty()) TRY(pages_->release_all_savepoints());
@@ -232,6 +200,7 @@ Result<void> RowTransaction::finish_execution() {
   TRY(pages_->apply_deferred_writes());
   mark_validated_reads();
   mark_isolated_reads();
+  if (!has_buffered_work()) TRY(guards_.add_to_outdated_attempt(*pages_));
   if (!has_tried_to_write_ && !has_buffered_work() && !pages_->has_pages()) return {};
   const FreshnessCheck& freshness = pages_->get_freshness();
   const bool can_vote = has_buffered_work() && freshness.has_all_reads() && !statement_point_;
@@ -312,16 +281,15 @@ void RowTransaction::request_statement_point(ReadMode mode) {
 }
 
 // Another transaction's lock on a row shows only in the version of its leaf.
-KeyRead RowTransaction::make_read(TreeId tree, KeyRead::Kind kind, ReadMode mode) const {
+KeyRead RowTransaction::make_read(TreeId tree, KeyRead::Kind kind, ReadMode mode) {
+  has_row_lock_ |= mode > ReadMode::kSnapshot;
   const bool is_lock = mode == ReadMode::kExclusive ||
                        (mode == ReadMode::kValidated && kind == KeyRead::Kind::kValue);
-  return {
-      .tree = tree,
-      .kind = kind,
-      .mode = mode,
-      .on_leaf_conflict = is_lock ? kFail : kIgnore,
-      .statement_number = static_cast<std::uint32_t>(is_later_search(mode) ? statement_count_ : 0),
-      .write_count = static_cast<std::uint32_t>(writes_.get_write_count())};
+  return {.tree = tree,
+          .kind = kind,
+          .mode = mode,
+          .on_leaf_conflict = is_lock ? kFail : kIgnore,
+          .is_validated_search = is_later_search(mode)};
 }
 
 Result<std::optional<std::string_view>> RowTransaction::read_key(KeyRead read,
@@ -416,6 +384,7 @@ Result<bool> RowTransaction::insert_key(TreeId tree, std::string_view key, std::
   // This saves a bulk load the second search for each key. No other transaction can change a tree
   // that this one has created.
   if (!is_logging() || pages_->has_allocated(tree)) {
+    has_row_lock_ = true;
     reads_.end_read();
     return pages_->insert(tree, key, value);
   }
@@ -437,7 +406,7 @@ Result<bool> RowTransaction::erase(TreeId tree, std::string_view key) {
 Result<void> RowTransaction::write_derived(TreeId tree, std::string_view key,
                                            std::optional<std::string_view> value) {
   TRY(enforce_limits());
-  has_tried_to_write_ = true;
+  has_tried_to_write_ = has_row_lock_ = true;
   reads_.end_read();
   if (!is_buffering_) return pages_->write_derived(tree, key, value);
   if (value) TRY(check_entry_size(key, *value));
@@ -454,20 +423,6 @@ Result<void> RowTransaction::record_shared_lock(TreeId tree, std::uint32_t relat
   }
   if (key && (!is_buffering_ || writes_.find_write(tree, *key) == nullptr)) {
     shared_locks_.push_back({tree, relation_id, std::string(*key)});
-  }
-  const TreeKey marker = locate_shared_lock_marker(tree);
-  if (is_buffering_ && writes_.find_write(marker.tree, marker.key) != nullptr) return {};
-  return set_shared_lock_marker(*this, pages_->get_view(), marker);
-}
-
-Result<void> RowTransaction::record_duplicate_row(TreeId tree, std::uint32_t relation_id,
-                                                  std::string_view key) {
-  if (!is_buffering_ && duplicate_rows_.size() >= services_.limits.max_logged_read_count) {
-    reads_.end_read();
-    return pages_->record_duplicate_row(tree, relation_id, key);
-  }
-  if (!is_buffering_ || writes_.find_write(tree, key) == nullptr) {
-    duplicate_rows_.push_back({tree, relation_id, std::string(key)});
   }
   return {};
 }
@@ -538,12 +493,11 @@ Result<void> RowTransaction::stop_buffering() {
 // Open cursors still refer to the buffered writes, so those are kept.
 Result<void> RowTransaction::move_to_pages() {
   PROBE("txn.stopped_buffering");
-  TRY(check_missed_rows(services_, *this));
   // Otherwise pages_ has made these reads itself.
   if (has_advanced_snapshot_) mark_validated_reads();
   for (const KeyRead& read : get_reads()) {
     if (read.mode > ReadMode::kSnapshot && !read.is_written) TRY(read.repeat_in(*pages_));
-    if (read.statement_number != 0) TRY(read.validate_in(*pages_));
+    if (read.is_validated_search) TRY(read.validate_in(*pages_));
   }
   Savepoint applied;
   const auto apply_until = [&](const Savepoint& end) -> Result<void> {
@@ -580,6 +534,7 @@ void RowTransaction::roll_back_to(SavepointId savepoint) {
   writes_.roll_back_to(target.write_count);
   altered_trees_.resize(target.altered_tree_count);
   shared_locks_.resize(target.shared_lock_count);
+  guards_.handle_rollback();
   if (isolated_keys_.size() > target.isolated_key_count) {
     absl::erase_if(isolated_keys_, [&](const auto& entry) {
       return entry.second.earlier_key_count >= target.isolated_key_count;

@@ -3,7 +3,6 @@
 #include <absl/container/btree_map.h>
 
 #include <memory>
-#include <set>
 
 #include "txn/read_log.h"
 #include "txn/row_buffer.h"
@@ -26,10 +25,6 @@ class RowTransaction final : public Transaction {
     // Another transaction may have written or exclusively locked the row between the snapshot and
     // the start of watch.
     bool has_earlier_use = false;
-    // Absent without set_child_ranges.
-    std::optional<std::vector<TreeRange>> child_ranges;
-    // A move of the snapshot has passed a change of the duplicate marker of the written row.
-    bool has_earlier_duplicate = false;
   };
 
   // Requires an available writer. options is as for PageTransaction.
@@ -74,20 +69,13 @@ class RowTransaction final : public Transaction {
                            const std::shared_ptr<const RowWatch>& watch) override;
   Result<void> record_shared_lock(TreeId tree, std::uint32_t relation_id,
                                   std::optional<std::string_view> key) override;
-  void set_child_ranges(TreeId tree, std::string_view key,
-                        const std::vector<TreeRange>& ranges) override {
-    isolated_keys_.at({tree, std::string(key)}).child_ranges = ranges;
+  void record_row_lock(TreeId tree, std::string_view key, RowLockKind kind) override {
+    guards_.record_lock(tree, key, kind);
   }
-  Result<void> record_key_conflict(TreeId tree) override {
-    key_conflict_trees_.insert(tree);
-    return {};
+  bool enforce_leaf_conflicts() override {
+    options_.is_replayed = false;
+    return guards_.arm_guards(*pages_);
   }
-  Result<void> record_duplicate_row(TreeId tree, std::uint32_t relation_id,
-                                    std::string_view key) override;
-  void register_index_tree(TreeId index_tree, TreeId table_tree) override {
-    table_trees_[index_tree] = table_tree;
-  }
-  void enforce_leaf_conflicts() override { options_.is_replayed = false; }
   Result<bool> may_have_written(TreeId tree, std::string_view key) override;
   [[nodiscard]] std::optional<std::size_t> get_write_count() const override {
     return is_buffering_ ? std::optional(writes_.get_write_count()) : std::nullopt;
@@ -129,20 +117,17 @@ class RowTransaction final : public Transaction {
   // committed. Requires finish_execution.
   [[nodiscard]] bool has_buffered_work();
   [[nodiscard]] std::span<KeyRead> get_reads() { return reads_.get_reads_from(0); }
+  // Returns whether the commit validates the kSkipping reads of the current statement.
+  [[nodiscard]] bool validates_searches() const {
+    return options_.is_read_committed && follows_row_lock_;
+  }
   // Returns whether a kSkipping read has turned out to have missed an earlier commit.
   [[nodiscard]] bool has_stale_search() const { return has_stale_search_; }
   [[nodiscard]] bool validates_first_statement() const { return validates_first_statement_; }
   // Returns whether it has marked kBarrierTree.
   [[nodiscard]] bool has_barrier() const { return has_barrier_; }
+  [[nodiscard]] LockGuards& get_guards() { return guards_; }
   [[nodiscard]] const RowBuffer& get_writes() const { return writes_; }
-  // Returns tree itself without register_index_tree.
-  [[nodiscard]] TreeId get_table_tree(TreeId tree) const {
-    const auto entry = table_trees_.find(tree);
-    return entry == table_trees_.end() ? tree : entry->second;
-  }
-  [[nodiscard]] absl::btree_map<TreeKey, IsolatedKey>& get_isolated_keys() {
-    return isolated_keys_;
-  }
   // Requires a read with kIsolate.
   [[nodiscard]] const IsolatedKey& get_isolated_key(const KeyRead& read) const {
     return isolated_keys_.at({read.tree, read.range.begin});
@@ -161,7 +146,6 @@ class RowTransaction final : public Transaction {
   void take_snapshot(bool is_strong);
   Result<void> renew_snapshot();
   Result<void> finish_statement();
-  Result<void> set_key_conflict_markers();
 
   [[nodiscard]] bool is_logging();
   [[nodiscard]] bool reads_buffer() const {
@@ -176,10 +160,10 @@ class RowTransaction final : public Transaction {
   }
   // Returns whether the read is a search that a row lock of an earlier statement may protect.
   [[nodiscard]] bool is_later_search(ReadMode mode) const {
-    return mode == ReadMode::kSkipping && options_.is_read_committed && statement_count_ > 1;
+    return mode == ReadMode::kSkipping && validates_searches();
   }
   // Returns the read for a lock or validation that is requested with mode.
-  [[nodiscard]] KeyRead make_read(TreeId tree, KeyRead::Kind kind, ReadMode mode) const;
+  [[nodiscard]] KeyRead make_read(TreeId tree, KeyRead::Kind kind, ReadMode mode);
   // Returns the value of key, and logs read unless the value is a buffered one.
   Result<std::optional<std::string_view>> read_key(KeyRead read, std::string_view key);
   // Like read_key, and then writes value if key is present, or absent, as expected.
@@ -232,14 +216,15 @@ class RowTransaction final : public Transaction {
   bool has_tried_to_write_ = false;
   // That was so before the current statement.
   bool follows_write_ = false;
+  // It has written or locked a key. A rollback keeps this.
+  bool has_row_lock_ = false;
+  // That was so before the current statement.
+  bool follows_row_lock_ = false;
   bool is_stale_ = false;
   bool has_stale_search_ = false;
   absl::btree_map<TreeKey, IsolatedKey> isolated_keys_;
-  absl::btree_map<TreeId, TreeId> table_trees_;
   std::vector<SharedRowLock> shared_locks_;
-  // A rollback keeps these, because the client has seen the conflict.
-  std::set<TreeId> key_conflict_trees_;
-  std::vector<SharedRowLock> duplicate_rows_;
+  LockGuards guards_{services_, fiber_};
 };
 
 }  // namespace quorate

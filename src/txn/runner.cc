@@ -81,6 +81,13 @@ Result<void> Runner::run_prerequisite(PageBody body) {
       body);
 }
 
+Result<void> Runner::run_in_turn_of(const ClientFiber& fiber, PageBody body) {
+  const MonitorScope lock = writer_.acquire_lock();
+  const Priority priority = fiber.get_turn_priority();
+  if (!services_.scheduler.has_ticket(priority)) return run_prerequisite(body);
+  return run_without_spilling({}, {.priority = priority, .kind = TurnKind::kExclusive}, body);
+}
+
 Result<void> Runner::run_with_precedence(TurnKind kind, PageBody body) {
   const MonitorScope lock = writer_.acquire_lock();
   RetryState retry_state = create_retry_state(kind);
@@ -194,6 +201,7 @@ Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& optio
   TRY(exclude_validations(retry_state));
   PreparedAttempt prepared = TRY(transaction->prepare_attempt());
   const bool is_long = transaction->is_long();
+  retry_state.has_lock_guards = transaction->has_lock_guards();
   // A schema change writes pages that other commits validate, so it often loses a vote without
   // a change of any page.
   const bool may_resubmit = prepared.attempt->speculative_reads.empty() &&

@@ -27,6 +27,7 @@ class Runner final : public TransactionRunner {
   Result<void> renew_turn() override;
   bool postpone_turn(Transaction& transaction) override;
   void release_unused_turn(Transaction& transaction) override;
+  Result<void> reserve_search(Transaction& transaction, std::uint64_t fingerprint) override;
   void discard_retry_state() override;
   void extend_retry_window(Duration wait_duration) override;
   void record_loss(Transaction& transaction) override;
@@ -52,6 +53,9 @@ class Runner final : public TransactionRunner {
   // transactions that wait for that one's turn, which would otherwise be a deadlock.
   Result<void> run_prerequisite(PageBody body);
 
+  // Like run_prerequisite, but may also write the pages that the transaction on fiber has reserved.
+  Result<void> run_in_turn_of(const ClientFiber& fiber, PageBody body);
+
   // Like run_one_shot, but never spills, and goes ahead of every waiting transaction. For short
   // work that removes the cause of their conflicts.
   Result<void> run_with_precedence(TurnKind kind, PageBody body);
@@ -74,10 +78,16 @@ class Runner final : public TransactionRunner {
     // lock.
     bool may_run_unlocked = false;
     bool has_restarted = false;
+    // Its last one-shot execution depended on an armed guard. See lock_guards.h.
+    bool has_lock_guards = false;
     // Its last attempt was aborted with a predecessor.
     bool follows_cascade = false;
     // An interactive transaction has failed, and this is probably its retry.
     bool is_retry = false;
+    // It has lost on a SKIP LOCKED search, and so does every retry that lacks one of its leaves.
+    bool has_lost_search = false;
+    // Of the first statement of the current attempt whose search is validated.
+    std::optional<std::uint64_t> search_fingerprint;
     // If a retry loses after postpone_turn, its snapshot may be unable to move. The next keeps its
     // turn.
     bool has_postponed_turn = false;
@@ -127,6 +137,8 @@ class Runner final : public TransactionRunner {
     std::vector<PageId> blocked_pages;
     // It is kRestarted, but counts against TransactionOptions::max_retries.
     bool is_loss = false;
+    // A SKIP LOCKED search has missed a row.
+    bool is_lost_search = false;
 
     // Returns blocked_pages, or the page of a conflict. Empty after any other abort.
     [[nodiscard]] std::vector<PageId> get_lost_pages() const;

@@ -113,6 +113,29 @@ void Runner::release_unused_turn(Transaction& transaction) {
   }
 }
 
+Result<void> Runner::reserve_search(Transaction& transaction, std::uint64_t fingerprint) {
+  const auto* const rows = dynamic_cast<RowTransaction*>(&transaction);
+  if (retry_state_.search_fingerprint || retry_state_.retry_deadline || rows == nullptr ||
+      !rows->validates_searches()) {
+    return {};
+  }
+  retry_state_.search_fingerprint = fingerprint;
+  const MonitorScope lock = writer_.acquire_lock();
+  const MonotonicTime now = writer_.get_context().get_time();
+  std::optional<LostSearch> search = services_.lost_searches.take_search(fingerprint, now);
+  if (!search || retry_state_.ticket) return {};
+  PROBE("txn.retried_search");
+  retry_state_.is_retry = retry_state_.has_lost_search = true;
+  retry_state_.priority = search->priority;
+  retry_state_.duration = search->duration;
+  retry_state_.precedes_splits = retry_state_.is_long();
+  retry_state_.pages = std::move(search->pages);
+  retry_state_.splits = std::move(search->splits);
+  Result<void> result = renew_turn();
+  retry_state_.start_time += writer_.get_context().get_time() - now;
+  return result;
+}
+
 void Runner::discard_retry_state() {
   const MonitorScope lock = writer_.acquire_lock();
   const MonotonicTime start_time = take_current_state().start_time;
@@ -144,9 +167,11 @@ void Runner::record_duration(RowTransaction& rows, RetryState& retry_state) cons
 }
 
 Runner::Outcome Runner::make_conflict_outcome(const RowPlacer& placer) {
+  const KeyRead* const queue_read = placer.get_conflict()->queue_read;
   return {.kind = Outcome::Kind::kAborted,
           .write_set = std::make_shared<WriteSet>(placer.list_checked_leaves()),
-          .reason = placer.get_conflict()->reason};
+          .reason = placer.get_conflict()->reason,
+          .is_lost_search = queue_read != nullptr && queue_read->mode == ReadMode::kSkipping};
 }
 
 void Runner::record_outdated_reads(RowTransaction& rows, RetryState retry_state) {
@@ -168,6 +193,7 @@ void Runner::record_interactive_loss(RowTransaction& rows, RetryState retry_stat
   if (const PageAccess* const access = lost_pages.empty() ? nullptr : outcome.find_lost_access()) {
     retry_state.matcher.record_loss(*outcome.write_set, *access);
   }
+  retry_state.has_lost_search |= outcome.is_lost_search || rows.has_stale_search();
   if (std::exchange(retry_state.is_retry, true) || lost_pages == last_lost_pages_ ||
       retry_state.is_long()) {
     add_lost_pages(retry_state, outcome);
@@ -175,8 +201,17 @@ void Runner::record_interactive_loss(RowTransaction& rows, RetryState retry_stat
   last_lost_pages_ = std::move(lost_pages);
   retry_state.may_postpone_turn = !std::exchange(retry_state.has_postponed_turn, false);
   retry_state.matcher.start_retry();
+  retry_state.retry_deadline = writer_.get_context().get_time() + kRetryWindow;
+  if (const auto fingerprint = std::exchange(retry_state.search_fingerprint, {});
+      fingerprint && retry_state.has_lost_search) {
+    services_.lost_searches.add_search({.fingerprint = *fingerprint,
+                                        .retry_deadline = *retry_state.retry_deadline,
+                                        .priority = retry_state.priority,
+                                        .duration = retry_state.duration,
+                                        .pages = retry_state.pages,
+                                        .splits = retry_state.splits});
+  }
   retry_state_ = std::move(retry_state);
-  retry_state_.retry_deadline = writer_.get_context().get_time() + kRetryWindow;
 }
 
 Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, RetryState& retry_state) {

@@ -83,6 +83,11 @@ bool Runner::add_lost_pages(RetryState& retry_state, const Outcome& outcome) con
     retry_state.kind = TurnKind::kExclusive;
     std::ranges::copy(retry_state.reserved_pages, std::back_inserter(pages));
   }
+  // A shared turn would admit the shared locks of its own writer, which disarm the guard again.
+  if (const PageAccess* const access = outcome.find_lost_access();
+      access != nullptr && retry_state.has_lock_guards && is_lock_guard_tree(access->tree)) {
+    retry_state.kind = TurnKind::kExclusive;
+  }
   // A split may have moved its rows since an earlier loss.
   std::erase_if(pages,
                 [&](PageId page) { return outcome.write_set->find_access(page) == nullptr; });
@@ -102,7 +107,8 @@ bool Runner::add_lost_pages(RetryState& retry_state, const Outcome& outcome) con
     retry_state.priority -= 2 * kPrecedence;
   }
   // A transaction that keeps losing may do so on a different page each time.
-  const bool is_large = outcome.write_set->pages.size() > kLargePageCount;
+  const bool is_large =
+      outcome.write_set->pages.size() > kLargePageCount || retry_state.has_lost_search;
   std::uint32_t tolerated_loss_count = is_large ? 0 : 1;
   if (!retry_state.turn_pages.empty()) tolerated_loss_count = 2;
   if (retry_state.is_long() || retry_state.loss_count > tolerated_loss_count ||
@@ -142,6 +148,7 @@ void Runner::request_turn(RetryState& retry_state, Duration timeout) {
   while (services_.scheduler.has_ticket(retry_state.priority)) {
     retry_state.priority += kSlotCount;
   }
+  fiber_.set_turn_priority(retry_state.priority);
   retry_state.ticket = services_.scheduler.enqueue(
       {.priority = retry_state.priority,
        .kind = retry_state.kind,
@@ -199,6 +206,9 @@ Failure Runner::make_loss_error(const Outcome& outcome) const {
       break;
   }
   const PageAccess* const access = outcome.find_lost_access();
+  if (access != nullptr && is_lock_guard_tree(access->tree)) {
+    return make_conflict_error("a concurrent shared lock or foreign key check of a locked row");
+  }
   const std::string conflicting_writer = writer_.get_writer_name(
       reason.speculation_author ? reason.speculation_author : reason.conflicting_slot);
   return make_conflict_error(

@@ -39,6 +39,9 @@ enum class ReadMode : std::uint8_t {
   // The search of SKIP LOCKED. Like kUntracked, but an interactive transaction fails if it misses
   // an entry that was stored before its snapshot was requested or, under READ COMMITTED or after an
   // advisory lock, before the statement. Keys that the statement gets with kUntracked are exempt.
+  // Under READ COMMITTED, after a write or lock of an earlier statement, it must miss no entry up
+  // to
+  // the commit: PostgreSQL might have made the writer of that entry wait for the earlier lock.
   kSkipping,
   // Reads the snapshot. Under SERIALIZABLE this is the same as kValidated.
   kSnapshot,
@@ -58,15 +61,14 @@ enum class StatementKind : std::uint8_t {
   kAdvisoryLock,
 };
 
+// kShare conflicts with kUpdate of the same row. The other two name an entry of a referenced index
+// instead, and conflict with each other.
+enum class RowLockKind : std::uint8_t { kShare, kUpdate, kKeyShare, kKeyUpdate };
+
 enum class SavepointId : std::uint64_t {};
 
 // Returns false only for an entry that a search would ignore.
 using SearchFilter = std::function<bool(std::string_view key, std::string_view value)>;
-
-struct TreeRange {
-  TreeId tree = PageId::kNone;
-  KeyRange range;
-};
 
 // Ordered key-value trees at one snapshot, plus private buffered writes. Destruction without a
 // commit discards the writes.
@@ -148,16 +150,13 @@ class Transaction {
   virtual Result<void> write_derived(TreeId tree, std::string_view key,
                                      std::optional<std::string_view> value) = 0;
 
-  // Call for FOR SHARE, after a kValidated read of the row. See shared_row_locks.h and
-  // locate_shared_lock_marker. key is absent for FOR KEY SHARE, which must fail no update.
+  // Call wherever PostgreSQL would take, or wait for, a lock of kind. It has an effect only if an
+  // exclusive holder of the row calls enforce_leaf_conflicts. See lock_guards.h.
+  virtual void record_row_lock(TreeId tree, std::string_view key, RowLockKind kind) = 0;
+  // Call for FOR SHARE, after a kValidated read of the row. See shared_row_locks.h.
+  // key is absent for FOR KEY SHARE, which must fail no update.
   virtual Result<void> record_shared_lock(TreeId tree, std::uint32_t relation_id,
                                           std::optional<std::string_view> key) = 0;
-  // Call if an insertion has found its key in the unique index tree. See
-  // locate_key_conflict_marker.
-  virtual Result<void> record_key_conflict(TreeId tree) = 0;
-  // Call after record_key_conflict, with the row that has the key. See locate_duplicate_marker.
-  virtual Result<void> record_duplicate_row(TreeId tree, std::uint32_t relation_id,
-                                            std::string_view key) = 0;
   // Validates the leaf of key, and watches its row from that version on. Returns null if there is
   // no row or the transaction is interactive. The result is valid only if the transaction commits.
   virtual Result<std::shared_ptr<const RowWatch>> watch_row(TreeId /*tree*/,
@@ -173,15 +172,10 @@ class Transaction {
                                    const std::shared_ptr<const RowWatch>& /*watch*/) {
     return true;
   }
-  // Declares that each row with a foreign key to the row at key has an entry in one of ranges.
-  // Requires isolate_key.
-  virtual void set_child_ranges(TreeId /*tree*/, std::string_view /*key*/,
-                                const std::vector<TreeRange>& /*ranges*/) {}
-  // Declares that index_tree belongs to the table in table_tree, which has a key of isolate_key.
-  virtual void register_index_tree(TreeId /*index_tree*/, TreeId /*table_tree*/) {}
-  // Declares that the result depends on the order of the commits, and not only on the values read.
-  // A conflict on a table leaf is then not resolved by comparing rows.
-  virtual void enforce_leaf_conflicts() {}
+  // Call before reading a value that shows the order of the commits, such as the clock. A conflict
+  // on a table leaf is then not resolved by comparing rows, and the commit fails if a shared lock
+  // passes an earlier exclusive one. Returns whether there was a new exclusive lock. Can suspend.
+  virtual bool enforce_leaf_conflicts() = 0;
   // Returns false only if a read of key gives the value of the snapshot.
   virtual Result<bool> may_have_written(TreeId /*tree*/, std::string_view /*key*/) { return true; }
 

@@ -74,6 +74,9 @@ class TransactionRunner {
   virtual bool postpone_turn(Transaction& /*transaction*/) { return false; }
   // Calls release_turn if transaction has written only other rows of the table that was lost.
   virtual void release_unused_turn(Transaction& transaction) = 0;
+  // Call before Transaction::advance_snapshot, with the fingerprint of the statement. If that
+  // statement's search has just failed a transaction of any runner, reserves the loser's pages.
+  virtual Result<void> reserve_search(Transaction& transaction, std::uint64_t fingerprint) = 0;
   // Like release_turn, for a transaction that has turned out not to be a retry.
   virtual void discard_retry_state() = 0;
   // Excludes a wait that a possible retry has made before begin from its kRetryWindow.

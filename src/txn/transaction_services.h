@@ -2,6 +2,7 @@
 
 #include "txn/conflict_tracker.h"
 #include "txn/contention_scheduler.h"
+#include "txn/lost_searches.h"
 #include "txn/marker_notices.h"
 #include "txn/merge_scheduler.h"
 #include "txn/pending_commits.h"
@@ -42,12 +43,15 @@ struct TransactionServices {
   SyncPoints sync_points;
   SyncPolicy sync_policy;
   ContentionScheduler scheduler;
+  LostSearches lost_searches;
   MaintenanceQueue maintenance;
   MergeScheduler merges;
   ConflictTracker conflicts;
   RedoHistory redo_history;
   RowWatchRegistry row_watches;
   MarkerNotices marker_notices;
+  // See LockGuards::make_unique_value.
+  std::uint64_t guard_value_count = 0;
 };
 
 }  // namespace quorate

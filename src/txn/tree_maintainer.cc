@@ -103,7 +103,8 @@ void TreeMaintainer::start() {
     // This is a separate transaction, because it can lose to the users of other tables.
     const auto erase_markers = [&](Runner& runner) {
       if (started_tree == PageId::kNone) return;
-      count_failure(runner.run_maintenance({}, [&](PageTransaction& transaction) {
+      count_failure(runner.run_maintenance({}, [&](PageTransaction& transaction) -> Result<void> {
+        TRY(erase_lock_guards(transaction, started_tree));
         return erase_key_markers(transaction, started_tree);
       }));
     };

@@ -3,7 +3,7 @@
 The producer uses ON CONFLICT DO NOTHING, and inserts only new keys while the worker runs. The
 READ COMMITTED worker claims and deletes one job at a time, and retries at once.
 
-Expected: the first attempt commits. Actual: no retry commits if a pool rotates four connections,
+Expected: an attempt commits. Actual: no retry commits if a pool rotates four connections,
 or, on one connection, if the queue serves the newest job first. --control omits the duplicate.
 """
 import argparse

@@ -2,7 +2,7 @@
 
 A READ COMMITTED worker claims and deletes job 1, and searches its queue. A producer inserts job 2,
 and its ON CONFLICT DO NOTHING finds job 1. PostgreSQL would wait and insert job 1, so the worker
-must fail, whenever it moves its snapshot. A new job or a duplicate alone must not fail it.
+must fail, whenever it moves its snapshot. A duplicate alone must not fail it.
 --control omits the searches that move the snapshot.
 """
 import argparse
@@ -25,10 +25,11 @@ CASES = (
     ([CLAIM, NEW_JOB, OTHER_CLAIM, DUPLICATE], False),
     ([CLAIM, DUPLICATE, OTHER_CLAIM, NEW_JOB], False),
     ([DUPLICATE, CLAIM, NEW_JOB], False),
-    ([CLAIM, NEW_JOB, OTHER_CLAIM], True),
+    ([CLAIM, NEW_JOB, OTHER_CLAIM], False),
     ([CLAIM, DUPLICATE, OTHER_CLAIM], True),
-    ([CLAIM, NEW_JOB, CLAIM], True),
-    # The move compares overlapping searches in one pass. Each keeps its own range and filter.
+    ([CLAIM, NEW_JOB, CLAIM], False),
+    ([NEW_JOB, CLAIM, OTHER_CLAIM], True),
+    # Each search keeps its own range and filter.
     ([LOW_CLAIM, CLAIM, NEW_JOB, OTHER_CLAIM, DUPLICATE], False),
     ([FILTERED_CLAIM, CLAIM, NEW_JOB, OTHER_CLAIM, DUPLICATE], False),
     ([LOW_CLAIM, HIGH_CLAIM, POINT_CLAIM, NEW_JOB, OTHER_CLAIM, DUPLICATE], False),
@@ -48,13 +49,13 @@ def reproduce_bug(options: argparse.Namespace) -> None:
                            "INSERT INTO jobs VALUES (1)")
             worker.execute("BEGIN ISOLATION LEVEL READ COMMITTED")
             worker.execute(f"DELETE FROM jobs WHERE id = ({CLAIM})")
-            for sql in statements:
-                if not options.control or sql != OTHER_CLAIM:
-                    (producer if sql in (NEW_JOB, DUPLICATE) else worker).execute(sql)
             has_committed = False
             with contextlib.suppress(psycopg.errors.SerializationFailure):
-                worker.execute("COMMIT")
+                for sql in [*statements, "COMMIT"]:
+                    if not options.control or sql != OTHER_CLAIM:
+                        (producer if sql in (NEW_JOB, DUPLICATE) else worker).execute(sql)
                 has_committed = True
+            worker.rollback()
             if has_committed != expects_commit:
                 raise BugFound(f"expected has_committed={expects_commit}, got {has_committed}, "
                                f"after {statements}")

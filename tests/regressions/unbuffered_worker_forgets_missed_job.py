@@ -1,7 +1,7 @@
 """A worker that leaves its write buffer forgets the job that a move of its snapshot has passed.
 
 This is the first case of moved_snapshot_hides_missed_job.py, with a schema change or a large INSERT
-before or after the duplicate. Expected: 40001, but a commit without the duplicate. --control omits
+before or after the duplicate. Expected: 40001, but a commit without the producer. --control omits
 that statement.
 """
 import argparse
@@ -31,7 +31,8 @@ def reproduce_bug(options: argparse.Namespace) -> None:
             worker.execute("BEGIN ISOLATION LEVEL READ COMMITTED")
             worker.execute(f"DELETE FROM jobs WHERE id = ({CLAIM})")
             worker.execute(CLAIM)
-            producer.execute("INSERT INTO jobs VALUES (2)")
+            if duplicate_index is not None:
+                producer.execute("INSERT INTO jobs VALUES (2)")
             worker.execute("SELECT id FROM returns FOR UPDATE SKIP LOCKED")
             has_committed = False
             with contextlib.suppress(psycopg.errors.SerializationFailure):

@@ -36,6 +36,13 @@ std::shared_ptr<ResultDigest> ReplayLog::record_query(
   return entries_.back().digest;
 }
 
+void ReplayLog::replace_timestamp(std::int64_t old_timestamp, std::int64_t new_timestamp) {
+  for (auto entry = entries_.rbegin();
+       entry != entries_.rend() && entry->statement_timestamp == old_timestamp; ++entry) {
+    entry->statement_timestamp = new_timestamp;
+  }
+}
+
 bool ReplayLog::is_applicable(const SessionContext& context, const Catalog& old_catalog) const {
   if (context.catalog == &old_catalog) return true;
   return have_same_dependencies(old_catalog, *context.catalog, context.role_id, relation_ids_);

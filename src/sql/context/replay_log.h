@@ -48,6 +48,8 @@ class ReplayLog {
 
   // Returns whether the log describes the whole transaction so far.
   [[nodiscard]] bool is_recording() const { return is_recording_; }
+  // Applies a change of the current statement timestamp to the entries that share it.
+  void replace_timestamp(std::int64_t old_timestamp, std::int64_t new_timestamp);
 
   // Returns the digest for the query's RowStream, which is null unless the log is recording.
   std::shared_ptr<ResultDigest> record_query(const SessionContext& context,

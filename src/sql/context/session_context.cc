@@ -29,9 +29,18 @@ SessionContext::SessionContext(SharedState& shared_state, ResultSink& result_sin
   rows_per_scan_step = options.rows_per_scan_step.value_or(rows_per_scan_step);
   max_locked_leaf_count = options.max_locked_leaf_count.value_or(max_locked_leaf_count);
   writer_slot = shared.transaction_manager.get_writer_epoch().slot;
-  evaluation.read_clock = [this] {
+  evaluation.read_clock = [this, used_timestamp = std::int64_t{0}]() mutable {
     // The time must follow those of the transactions to which this one loses.
-    if (transaction != nullptr) transaction->enforce_leaf_conflicts();
+    const bool has_new_lock = transaction != nullptr && transaction->enforce_leaf_conflicts();
+    // The locks of earlier statements exclude shared locks only from here on, so this statement
+    // counts as starting now, unless its timestamp has been used.
+    std::int64_t& timestamp = evaluation.statement_timestamp;
+    if (has_new_lock && timestamp != used_timestamp &&
+        timestamp != evaluation.transaction_timestamp) {
+      const std::int64_t old_timestamp = std::exchange(timestamp, read_clock());
+      transaction_state.replay_log.replace_timestamp(old_timestamp, timestamp);
+    }
+    used_timestamp = timestamp;
     return read_clock();
   };
   evaluation.random = {.seed_high = shared.loop.generate_random(),

@@ -1,7 +1,6 @@
 #include "sql/context/session_locks.h"
 
 #include "sql/context/session_context.h"
-#include "sql/table/child_ranges.h"
 #include "txn/conflict_error.h"
 
 namespace quorate {
@@ -159,13 +158,6 @@ Result<RowLockOutcome> SessionLocks::try_lock_row(const TableSchema& table,
   if (!TRY(transaction.isolate_key(tree, row_key, watch))) {
     roll_back_to(lock_count);
     return kRowChanged;
-  }
-  if (context_.settings.get_isolation() == IsolationLevel::kReadCommitted) {
-    for (const IndexSchema& index : table.indexes) {
-      transaction.register_index_tree(index.tree, tree);
-    }
-    if (const auto ranges = TRY(list_child_ranges(context_, table, row_key)))
-      transaction.set_child_ranges(tree, row_key, *ranges);
   }
   return kAcquired;
 }

@@ -107,10 +107,9 @@ class UpsertOperator final : public Operator {
       // A deferred change takes the old key away from its row.
       if (!old_row || find_row_change(get_frame(), table_, old_row->key)) continue;
       if (clause_.updated_row) return update_row(*old_row, *clause_.updated_row);
-      const std::string row_key(old_row->key);
-      TRY(get_frame().context->transaction->record_key_conflict(arbiter->tree));
-      TRY(get_frame().context->transaction->record_duplicate_row(table_.get_clustered_index().tree,
-                                                                 table_.id, row_key));
+      // In PostgreSQL, DO NOTHING waits for a transaction that has changed the row.
+      get_frame().context->transaction->record_row_lock(table_.get_clustered_index().tree,
+                                                        old_row->key, RowLockKind::kShare);
       return false;
     }
     return queue_.write_row(Kind::kInsert, {}, row);
@@ -123,6 +122,8 @@ class UpsertOperator final : public Operator {
     if (locks_keys_) TRY(lock_referenced_keys(*frame.context, table_, old_row.key));
     if (!TRY(evaluate_conjuncts(frame, clause_.conjuncts))) {
       // As in PostgreSQL, the row is locked all the same.
+      frame.context->transaction->record_row_lock(table_.get_clustered_index().tree, old_row.key,
+                                                  RowLockKind::kUpdate);
       TRY(frame.context->transaction->get(table_.get_clustered_index().tree, old_row.key,
                                           ReadMode::kExclusive));
       return false;

@@ -147,6 +147,9 @@ class LockOperator final : public Operator {
       const Value& key = get_frame().slots[locked.key_slot];
       TRY(get_frame().context->transaction->get(locked.table->get_clustered_index().tree,
                                                 key.get_string(), locked.lock.mode));
+      get_frame().context->transaction->record_row_lock(
+          locked.table->get_clustered_index().tree, key.get_string(),
+          locked.lock.mode == ReadMode::kExclusive ? RowLockKind::kUpdate : RowLockKind::kShare);
       if (locked.lock.mode == ReadMode::kValidated) {
         TRY(get_frame().context->transaction->record_shared_lock(
             locked.table->get_clustered_index().tree, locked.table->id,

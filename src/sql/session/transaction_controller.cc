@@ -164,6 +164,7 @@ Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(PreparedS
   if (std::exchange(state_.execution.has_postponed_turn, false) ||
       (plan->kind == StatementKind::kLocking && is_interactive() &&
        skips_locked_rows(*plan->plan))) {
+    TRY(context_.runner->reserve_search(*context_.transaction, plan->fingerprint));
     context_.used_trees.retain_snapshot(*context_.transaction);
     if (!TRY(context_.transaction->advance_snapshot(!portals_.has_unfinished_query())))
       context_.get_locks().record_outdated_search();

@@ -91,7 +91,11 @@ Result<bool> has_parent_row(StatementContext& context, const ForeignKey& foreign
                             std::span<const Value> key, ReadMode mode) {
   const auto [parent, index] = get_parent_index(*context.catalog, foreign_key);
   context.used_trees.record_read(*parent, *index);
-  return context.transaction->contains(index->tree, encode_parent_key({parent, index}, key), mode);
+  const std::string encoded_key = encode_parent_key({parent, index}, key);
+  if (mode >= ReadMode::kValidated) {
+    context.transaction->record_row_lock(index->tree, encoded_key, RowLockKind::kKeyShare);
+  }
+  return context.transaction->contains(index->tree, encoded_key, mode);
 }
 
 Result<bool> is_orphan(StatementContext& context, const ForeignKey& foreign_key,

@@ -232,6 +232,8 @@ Result<void> TableWriter::delete_row(StatementContext& context, StoredRow old_ro
 
 Result<void> TableWriter::begin_change(StatementContext& context, StoredRow old_row) {
   context.used_trees.record_write(*table_);
+  context.transaction->record_row_lock(table_->get_clustered_index().tree, old_row.key,
+                                       RowLockKind::kUpdate);
   for (ProposalWriter& writer : proposal_writers_) {
     TRY(writer.read_old_row(context, old_row));
   }
@@ -326,8 +328,6 @@ Result<void> TableWriter::insert_encoded_row(StatementContext& context,
                        : transaction.insert(index.tree, row_key_, row_value_))) {
     return {};
   }
-  TRY(context.transaction->record_key_conflict(index.tree));
-  TRY(transaction.record_duplicate_row(index.tree, table_->id, row_key_));
   return make_unique_violation(context, *table_, index,
                                TRY(get_encoder(index).describe_key(context, row)));
 }
@@ -341,12 +341,6 @@ Result<void> TableWriter::add_to_index(StatementContext& context, const IndexSch
       TRY(index.is_readable ? insert_index_entry(context, index, index_key_, *value)
                             : replace_index_entry(context, *table_, index, {index_key_, *value}))) {
     return {};
-  }
-  TRY(context.transaction->record_key_conflict(index.tree));
-  if (const auto row_key =
-          TRY(context.transaction->get(index.tree, index_key_, ReadMode::kSnapshot))) {
-    TRY(context.transaction->record_duplicate_row(table_->get_clustered_index().tree, table_->id,
-                                                  std::string(*row_key)));
   }
   return make_unique_violation(context, *table_, index,
                                TRY(get_encoder(index).describe_key(context, row)));

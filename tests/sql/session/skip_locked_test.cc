@@ -425,136 +425,87 @@ TEST_F(SkipLockedTest, RepeatableReadKeepsTheSnapshotOfAnOutdatedSearch) {
   EXPECT_THAT(session_.select_rows("TABLE depots"), has_responses("1"));
 }
 
-TEST_F(SkipLockedTest, SearchUnderARowLockLosesOnlyIfTheInserterMayHaveNeededThatLock) {
+// PostgreSQL would make the producer of some cases wait. The commit does not try to tell which.
+TEST_F(SkipLockedTest, SearchAfterALockOrWriteLosesIfAndOnlyIfItMissesARow) {
   struct Case {
-    std::string_view constraint, lock, rival_lock, expected;
+    std::string_view lock;
+    std::vector<std::string_view> rival_messages;
   };
-  for (const Case& test : std::initializer_list<Case>{
-           {"", "TABLE routes FOR UPDATE", "TABLE routes FOR SHARE", "ERROR 40001"},
-           {"", "TABLE routes FOR UPDATE NOWAIT", "BEGIN; TABLE routes FOR SHARE", "ERROR 40001"},
-           {"REFERENCES routes", "TABLE routes FOR UPDATE", "", "ERROR 40001"},
-           {"REFERENCES routes (code)", "TABLE routes FOR UPDATE SKIP LOCKED", "", "ERROR 40001"},
-           {"", "CREATE TABLE unbuffered (); TABLE routes FOR UPDATE", "TABLE routes FOR SHARE",
-            "ERROR 40001"},
-           {"", "SET LOCAL quorate.on_conflict = replay; TABLE routes FOR UPDATE",
-            "TABLE routes FOR UPDATE", "ERROR 40001"},
-           {"", "SET LOCAL quorate.on_conflict = replay; TABLE routes FOR SHARE",
-            "TABLE routes FOR UPDATE", "ERROR 40001"},
-           {"", "SET LOCAL quorate.on_conflict = replay; TABLE routes FOR UPDATE NOWAIT",
-            "TABLE routes FOR UPDATE", "ERROR 40001"},
-           {"", "TABLE routes FOR SHARE", "TABLE routes FOR SHARE", "COMMIT"},
-           {"REFERENCES routes", "UPDATE routes SET total = 1", "", "COMMIT"},
-           {"", "TABLE routes FOR UPDATE", "", "COMMIT"}}) {
-    session_.run_statements(
-        fmt::format("DROP TABLE IF EXISTS tasks, routes; CREATE TABLE routes (id int PRIMARY KEY, "
-                    "code int UNIQUE, total int);"
-                    "INSERT INTO routes VALUES (1, 1); CREATE TABLE tasks (route int {})",
-                    test.constraint));
-    session_.run_statements(fmt::format(
-        "BEGIN ISOLATION LEVEL READ COMMITTED; {}; TABLE tasks FOR UPDATE SKIP LOCKED", test.lock));
-    peer_.run_statements(fmt::format("{}; INSERT INTO tasks VALUES (1)", test.rival_lock));
-    peer_.run_statements("COMMIT");
-    EXPECT_THAT(session_.execute_query("COMMIT"), has_responses(test.expected))
-        << test.constraint << " " << test.lock;
-  }
-}
-
-TEST_F(SkipLockedTest, ClaimedJobProtectsALaterSearchOfItsQueue) {
-  struct Case {
-    std::string_view setup, work, rival_sql, expected;
-  };
-  constexpr std::string_view kIndex = "CREATE INDEX ON tasks (parent_id)";
-  constexpr std::string_view kReplay =
-      "CREATE INDEX ON tasks (parent_id); SET quorate.on_conflict = replay";
-  constexpr std::string_view kInsertChild = "INSERT INTO tasks VALUES (3, 1)";
-  constexpr std::string_view kInsertOther = "INSERT INTO tasks VALUES (3, 2)";
-  for (const Case& test : std::initializer_list<Case>{
-           {"", "", kInsertChild, "ERROR 40001"},
-           {"", "DELETE FROM tasks WHERE id = 1", kInsertChild, "ERROR 40001"},
-           {kIndex, "", kInsertChild, "ERROR 40001"},
-           {kIndex, "", kInsertOther, "COMMIT"},
-           {kIndex, "DELETE FROM tasks WHERE id = 1", kInsertOther, "COMMIT"},
-           {kIndex, "", "TABLE tasks FOR SHARE; INSERT INTO tasks VALUES (3)", "ERROR 40001"},
-           {kReplay, "", "TABLE tasks FOR UPDATE; INSERT INTO tasks VALUES (3)", "ERROR 40001"},
-           {kReplay, "", kInsertChild, "ERROR 40001"},
-           {kReplay, "", kInsertOther, "COMMIT"}}) {
-    session_.run_statements(
-        fmt::format("DROP TABLE IF EXISTS tasks; CREATE TABLE tasks (id bigint PRIMARY KEY, "
-                    "parent_id int REFERENCES tasks);"
-                    "INSERT INTO tasks VALUES (1), (2); {}",
-                    test.setup));
-    session_.run_statements(fmt::format(
-        "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT FROM tasks WHERE id = 1 FOR UPDATE NOWAIT;"
-        "SELECT FROM tasks WHERE id > 2 FOR UPDATE SKIP LOCKED; {}",
-        test.work));
-    peer_.run_statements(test.rival_sql);
-    EXPECT_THAT(session_.execute_query("COMMIT"), has_responses(test.expected))
-        << test.setup << test.work << test.rival_sql;
-  }
-}
-
-TEST_F(SkipLockedTest, InsertedUniqueKeyProtectsALaterSearch) {
-  session_.run_statements("CREATE TABLE mutexes (name text UNIQUE)");
-  const std::string insert = "INSERT INTO mutexes VALUES ('a');";
-  const std::string erase = "DELETE FROM mutexes WHERE name = 'a';";
-  const std::string insert_other = "INSERT INTO mutexes VALUES ('b');";
-  struct Case {
-    std::string sql;
-    std::vector<std::string> rival_messages;
-    std::string_view expected;
-  };
+  constexpr std::string_view kDelete = "DELETE FROM routes WHERE id = 1";
+  constexpr std::string_view kInsertKey = "INSERT INTO mutexes VALUES (0, 'a')";
+  constexpr std::string_view kInsertDuplicate = "INSERT INTO mutexes VALUES (3000, 'a')";
+  constexpr std::string_view kEraseKey = "DELETE FROM mutexes WHERE name = 'a'";
   for (const Case& test : std::vector<Case>{
-           {insert, {insert + erase}, "ERROR 40001"},
-           {insert, {insert, erase}, "ERROR 40001"},
-           {insert, {"BEGIN;" + insert + erase + insert_other, "COMMIT"}, "ERROR 40001"},
-           {insert, {insert_other}, "COMMIT"},
-           {"SET LOCAL quorate.on_conflict = replay; INSERT INTO depots VALUES (2);",
-            {"INSERT INTO depots VALUES (2); DELETE FROM depots WHERE id = 2"},
-            "ERROR 40001"}}) {
-    session_.run_statements("DELETE FROM mutexes; DELETE FROM jobs");
-    session_.run_statements(
-        fmt::format("BEGIN ISOLATION LEVEL READ COMMITTED; {} {}", test.sql, kClaimJob));
-    peer_.run_statements("INSERT INTO jobs VALUES (1)");
-    for (const std::string& message : test.rival_messages) {
-      peer_.run_statements(message);
+           {"TABLE routes FOR UPDATE", {}},
+           {"TABLE routes FOR UPDATE", {"TABLE routes FOR SHARE"}},
+           {"TABLE routes FOR SHARE", {"TABLE routes FOR SHARE"}},
+           {"TABLE routes FOR UPDATE", {"INSERT INTO stops VALUES (1)"}},
+           {"TABLE routes FOR UPDATE SKIP LOCKED", {"INSERT INTO stops VALUES (NULL, 1)"}},
+           {"TABLE routes FOR UPDATE NOWAIT",
+            {"INSERT INTO stops VALUES (1)", "DELETE FROM stops"}},
+           {"CREATE TABLE unbuffered (); TABLE routes FOR UPDATE", {"TABLE routes FOR SHARE"}},
+           {"SET LOCAL quorate.on_conflict = replay; TABLE routes FOR UPDATE",
+            {"TABLE routes FOR UPDATE"}},
+           {"SET LOCAL quorate.on_conflict = replay; TABLE routes FOR SHARE",
+            {"TABLE routes FOR UPDATE"}},
+           {"SET LOCAL quorate.on_conflict = replay; TABLE routes FOR UPDATE NOWAIT",
+            {"TABLE routes FOR UPDATE"}},
+           {"UPDATE routes SET total = 1",
+            {"INSERT INTO routes VALUES (1) ON CONFLICT DO NOTHING"}},
+           {kDelete, {"INSERT INTO routes VALUES (1, 2) ON CONFLICT DO NOTHING"}},
+           {kDelete, {"INSERT INTO routes VALUES (2, 1) ON CONFLICT DO NOTHING"}},
+           {kDelete, {"INSERT INTO routes VALUES (1, 2)"}},
+           {kDelete,
+            {"BEGIN; SAVEPOINT s; INSERT INTO routes VALUES (2, 1)", "ROLLBACK TO s; COMMIT"}},
+           {kInsertKey, {kInsertDuplicate, kEraseKey}},
+           {kInsertKey, {"BEGIN", kInsertDuplicate, kEraseKey, "COMMIT"}},
+           {"TABLE tasks FOR UPDATE NOWAIT", {}},
+           {"DELETE FROM tasks WHERE id = (SELECT id FROM tasks FOR UPDATE SKIP LOCKED)",
+            {"INSERT INTO tasks VALUES (1) ON CONFLICT DO NOTHING"}}}) {
+    for (const bool adds_task : {true, false}) {
+      session_.run_statements(
+          "DROP TABLE IF EXISTS tasks, stops, routes, mutexes, unbuffered;"
+          "CREATE TABLE routes (id int PRIMARY KEY, code int UNIQUE, total int);"
+          "CREATE TABLE stops (id int REFERENCES routes, code int REFERENCES routes (code));"
+          "CREATE TABLE mutexes (id int PRIMARY KEY, name text UNIQUE);"
+          "CREATE TABLE tasks (id int PRIMARY KEY);"
+          "INSERT INTO routes VALUES (1, 1); INSERT INTO tasks VALUES (1);"
+          "INSERT INTO mutexes SELECT generate_series(1, 2000)");
+      session_.run_statements(
+          fmt::format("BEGIN ISOLATION LEVEL READ COMMITTED; {}; SELECT FROM tasks WHERE id > 1 "
+                      "FOR UPDATE SKIP LOCKED",
+                      test.lock));
+      if (adds_task) peer_.run_statements("INSERT INTO tasks VALUES (2)");
+      for (const std::string_view message : test.rival_messages) {
+        const std::string response = peer_.execute_query(message).back();
+        EXPECT_TRUE(response == "ERROR 23505" || !response.starts_with("ERROR")) << message;
+      }
+      // A lagging writer could find a duplicate key that the rival has since erased.
+      if (!adds_task) strong_reader_.run_statements("TABLE mutexes");
+      EXPECT_THAT(session_.execute_query("COMMIT"),
+                  has_responses(adds_task ? "ERROR 40001" : "COMMIT"))
+          << test.lock << testing::PrintToString(test.rival_messages);
     }
-    EXPECT_THAT(session_.execute_query("COMMIT"), has_responses(test.expected))
-        << test.rival_messages.front();
   }
 }
 
-TEST_F(SkipLockedTest, ErasedUniqueKeyProtectsALaterSearch) {
-  for (const auto& [rival_sql, expected] :
-       {std::pair("INSERT INTO marks VALUES (1, 2) ON CONFLICT DO NOTHING", "ERROR 40001"),
-        {"INSERT INTO marks VALUES (2, 1) ON CONFLICT DO NOTHING", "ERROR 40001"},
-        {"BEGIN; SAVEPOINT s; INSERT INTO marks VALUES (1, 2)", "ERROR 40001"},
-        {"BEGIN; SAVEPOINT s; INSERT INTO marks VALUES (2, 1)", "ERROR 40001"},
-        {"TABLE marks", "COMMIT"}}) {
-    session_.run_statements(
-        "DROP TABLE IF EXISTS marks; CREATE TABLE marks (id int PRIMARY KEY, code int UNIQUE);"
-        "INSERT INTO marks VALUES (1, 1); DELETE FROM jobs");
-    session_.run_statements(
-        fmt::format("BEGIN ISOLATION LEVEL READ COMMITTED; DELETE FROM marks; {}", kClaimJob));
-    if (peer_.execute_query(rival_sql).back() == "ERROR 23505")
-      peer_.run_statements("ROLLBACK TO s");
-    peer_.run_statements("INSERT INTO jobs VALUES (1); COMMIT");
-    EXPECT_THAT(session_.execute_query("COMMIT"), has_responses(expected)) << rival_sql;
-  }
+TEST_F(SkipLockedTest, SearchIsNotValidatedAfterStatementsThatFoundNoRow) {
+  session_.run_statements(
+      "BEGIN ISOLATION LEVEL READ COMMITTED; DELETE FROM depots WHERE id = 2;"
+      "SELECT FROM depots WHERE id = 2 FOR UPDATE SKIP LOCKED; TABLE jobs FOR UPDATE SKIP LOCKED");
+  peer_.run_statements("INSERT INTO jobs VALUES (4)");
+  EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("COMMIT"));
 }
 
-TEST_F(SkipLockedTest, DeletedJobProtectsASearchOfAnotherTable) {
-  session_.run_statements("INSERT INTO jobs VALUES (1) ON CONFLICT DO NOTHING");
-  for (const auto& [source, expected] : {std::pair("jobs WHERE due = '2028-01-01'", "COMMIT"),
-                                         {"depots WHERE id > 1", "ERROR 40001"}}) {
-    session_.run_statements(fmt::format(
-        "BEGIN ISOLATION LEVEL READ COMMITTED; {}; SELECT FROM {} FOR UPDATE SKIP LOCKED",
-        delete_job_, source));
-    peer_.run_statements(
-        "INSERT INTO jobs SELECT max(id) + 1, '2028-01-01' FROM jobs;"
-        "INSERT INTO depots SELECT max(id) + 1 FROM depots");
-    EXPECT_THAT(session_.execute_query("COMMIT"), has_responses(expected)) << source;
-    peer_.run_statements("DELETE FROM depots WHERE id > 1");
-  }
+TEST_F(SkipLockedTest, OneShotSearchAfterAWriteMissesNoRow) {
+  writer_.before_commit = [&] {
+    writer_.before_commit = nullptr;
+    peer_.run_statements("INSERT INTO jobs VALUES (4)");
+  };
+  session_.run_statements(
+      "BEGIN ISOLATION LEVEL READ COMMITTED; DELETE FROM depots; DELETE FROM jobs WHERE id IN "
+      "(SELECT id FROM jobs WHERE id > 3 FOR UPDATE SKIP LOCKED); COMMIT");
+  EXPECT_THAT(strong_reader_.select_rows("SELECT max(id) FROM jobs"), has_responses("3"));
 }
 
 TEST_F(SkipLockedTest, ProtectedSearchLosesOnlyToARowThatMayMatch) {

@@ -115,21 +115,12 @@ class BlockingTransaction final : public Transaction {
   void set_search_filter(const std::shared_ptr<const SearchFilter>& filter) override {
     target_.set_search_filter(filter);
   }
-  void set_child_ranges(TreeId tree, std::string_view key,
-                        const std::vector<TreeRange>& ranges) override {
-    target_.set_child_ranges(tree, key, ranges);
+  void record_row_lock(TreeId tree, std::string_view key, RowLockKind kind) override {
+    target_.record_row_lock(tree, key, kind);
   }
-  Result<void> record_duplicate_row(TreeId tree, std::uint32_t relation_id,
-                                    std::string_view key) override {
-    return caller_.run_call([&] { return target_.record_duplicate_row(tree, relation_id, key); });
+  bool enforce_leaf_conflicts() override {
+    return caller_.run_call([&] { return target_.enforce_leaf_conflicts(); });
   }
-  Result<void> record_key_conflict(TreeId tree) override {
-    return caller_.run_call([&] { return target_.record_key_conflict(tree); });
-  }
-  void register_index_tree(TreeId index_tree, TreeId table_tree) override {
-    target_.register_index_tree(index_tree, table_tree);
-  }
-  void enforce_leaf_conflicts() override { target_.enforce_leaf_conflicts(); }
   Result<std::shared_ptr<const RowWatch>> watch_row(TreeId tree, std::string_view key) override {
     return run_operation([&] { return target_.watch_row(tree, key); });
   }

@@ -61,6 +61,11 @@ class BlockingRunner final : public TransactionRunner {
     target_->release_unused_turn(dynamic_cast<BlockingTransaction&>(transaction).get_target());
   }
 
+  Result<void> reserve_search(Transaction& transaction, std::uint64_t fingerprint) override {
+    Transaction& target = dynamic_cast<BlockingTransaction&>(transaction).get_target();
+    return caller_.run_call([&] { return target_->reserve_search(target, fingerprint); });
+  }
+
   void record_loss(Transaction& transaction) override {
     target_->record_loss(dynamic_cast<BlockingTransaction&>(transaction).get_target());
   }
