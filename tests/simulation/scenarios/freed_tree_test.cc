@@ -18,7 +18,7 @@ TEST_F(FreedTreeScenario, WriteToATreeThatWasFreedSinceTheSnapshotIsAConflict) {
         {}, [&](Transaction& transaction) { return transaction.drop_tree(get_tree(0)); }));
     sleep_fiber(2s);
     const auto get_code = [](const Result<void>& result) {
-      return result ? ErrorCode{} : result.error()->code;
+      return result ? ErrorCode::kSuccessfulCompletion : result.error()->code;
     };
     error_codes = {get_code(runner->commit(std::move(updater))),
                    get_code(runner->commit(std::move(inserter)))};
