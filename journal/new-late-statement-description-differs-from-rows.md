@@ -15,7 +15,7 @@ Since the [fix for flushed portals](new-flushed-portal-fails-during-add-column.m
 
 ## Fix
 
-None was attempted. That fix is kept, because node's `pg-cursor` needs it.
+The Describe now fails with `0A000`. The earlier fix is kept, because node's `pg-cursor` needs it.
 
 ## Test
 

@@ -15,9 +15,9 @@ PostgreSQL skips the row. The returned values are current.
 
 ## Fix
 
-Open. Using `WrittenRows` was examined and rejected without an implementation: it stores only hashes, so a
-collision would skip an unchanged row, and it stops recording after 65,536 writes. A fix needs an exact record of
-the updated keys for each open cursor, which `ROLLBACK TO` and the restart of a statement must undo.
+`WrittenRows` now has the position of each write. Using it was at first rejected without an implementation: it stores only hashes, so a
+collision would skip an unchanged row, and it stops recording after 65,536 writes. But the hashes have 64 bits
+and a random seed, and the rows of a cursor can be exempt from that limit.
 
 ## Cost
 
