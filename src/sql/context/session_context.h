@@ -103,6 +103,12 @@ class SessionContext final : public StatementContext {
   // Returns the owner of catalog.
   [[nodiscard]] const std::shared_ptr<const Catalog>& get_catalog() const { return catalog_; }
   void set_catalog(std::shared_ptr<const Catalog> new_catalog);
+  // Returns to the catalog of an earlier point of the transaction.
+  void restore_catalog(const std::shared_ptr<const Catalog>& old_catalog) {
+    if (catalog_ == old_catalog) return;
+    set_catalog(old_catalog);
+    sequences.forget_missing_sequences();
+  }
 
   // Returns the current time in the representation of timestamptz.
   [[nodiscard]] std::int64_t read_clock() const;

@@ -52,10 +52,6 @@ class SessionLocks {
   // Undoes what the last execution of a one-shot transaction did in LockScope::kSession.
   void discard_execution();
   void end_transaction();
-  [[nodiscard]] bool has_session_lock() const {
-    return std::ranges::any_of(locks_,
-                               [](const auto& entry) { return entry.second.session_count > 0; });
-  }
   [[nodiscard]] bool is_unused() const {
     return locks_.empty() && !loss_ && retry_lock_.is_unused();
   }

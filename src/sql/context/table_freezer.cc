@@ -99,7 +99,7 @@ void TableFreezer::end_transaction() {
 
 Result<void> TableFreezer::freeze_for_truncation(std::span<const TableSchema* const> tables) {
   // After a rollback to a savepoint, the publication would abort the transaction's own writes (C1).
-  if (context_.is_one_shot() || !context_.transaction_state.execution.savepoints.empty()) return {};
+  if (context_.is_one_shot() || context_.transaction_state.execution.has_savepoint) return {};
   const Catalog& snapshot_catalog = *context_.transaction_state.execution.snapshot_catalog;
   const UsedTrees& uses = context_.used_trees;
   std::set<ObjectId> table_ids;

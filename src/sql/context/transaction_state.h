@@ -21,20 +21,6 @@
 
 namespace quorate {
 
-struct Savepoint {
-  std::string name;
-  // Assigned once the transaction has a snapshot.
-  SavepointId id{};
-  Settings::Snapshot settings;
-  std::shared_ptr<const Catalog> catalog;
-  std::size_t task_count = 0;
-  ConstraintModes constraint_modes;
-  std::size_t deferred_check_count = 0;
-  std::size_t write_count = 0;
-  std::uint64_t portal_creation_count = 0;
-  std::size_t lock_count = 0;
-};
-
 // A committed catalog, with the Transaction::get_schema_version at which it was read.
 struct VersionedCatalog {
   std::shared_ptr<const Catalog> catalog;
@@ -50,7 +36,6 @@ struct ExecutionState {
   std::uint64_t snapshot_schema_version = 0;
   // Includes each schema change acknowledged before the current statement arrived, unless absent.
   std::optional<VersionedCatalog> newest_catalog;
-  std::vector<Savepoint> savepoints;
   // Kept even once checked, so that a savepoint needs only a count.
   DeferredChecks deferred_checks;
   std::vector<PostCommitTask> post_commit_tasks;
@@ -60,6 +45,8 @@ struct ExecutionState {
   std::set<ObjectId> marked_sequence_ids;
   std::string sequence_marker;
   ExecutionKind kind = ExecutionKind::kInteractive;
+  // Maintained by UndoLog.
+  bool has_savepoint = false;
   bool has_read_tables = false;
   bool has_writing_statement = false;
   // The current statement has acquired an advisory lock, so the snapshot can lack the commits of
@@ -92,7 +79,6 @@ struct TransactionState {
   bool has_lost = false;
   // How often it has started over as a one-shot transaction, for a snapshot that follows a lock.
   std::uint8_t lock_restart_count = 0;
-  // A transaction that changes these after taking its snapshot is never executed again.
   ConstraintModes constraint_modes;
   // Set once any execution has asked for it.
   std::optional<TransactionId> id;

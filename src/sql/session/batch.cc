@@ -163,14 +163,6 @@ Result<void> Batch::execute_steps(std::size_t begin, std::size_t end) {
 Result<void> Batch::execute_one_shot(std::size_t begin, std::size_t end) {
   ResultSink& sink = session_.context.sink;
   session_.statements.start_undo_log();
-  const std::int64_t initial_timestamp = session_.context.evaluation.statement_timestamp;
-  const auto discard_execution = [&] {
-    session_.context.evaluation.statement_timestamp = initial_timestamp;
-    sink.discard_withheld_output();
-    session_.statements.undo_changes();
-    if (SessionLocks* locks = session_.context.find_locks()) locks->discard_execution();
-    session_.portals.end_transaction(/*is_committed=*/false);
-  };
   bool has_failed_step = false;
   bool has_executed = false;
 
@@ -179,7 +171,7 @@ Result<void> Batch::execute_one_shot(std::size_t begin, std::size_t end) {
   sink.begin_withholding();
   Result<void> result = session_.transactions.run_one_shot([&] {
     is_reexecuting_ = std::exchange(has_executed, true);
-    if (is_reexecuting_) discard_execution();
+    if (is_reexecuting_) session_.undo_log.discard_requests();
     Result<void> steps_result = execute_steps(begin, end);
     has_failed_step = !steps_result;
     return steps_result;
@@ -192,7 +184,7 @@ Result<void> Batch::execute_one_shot(std::size_t begin, std::size_t end) {
   if (!result && !(has_failed_step && session_.context.runner->has_confirmed_failure())) {
     if (!has_executed) prepare_first_statement(begin);
     session_.statements.mark_changes_unacknowledged();
-    discard_execution();
+    session_.undo_log.discard_requests();
     if (replaces_unnamed_statement(begin, end)) session_.statements.remove_statement("");
   }
   session_.statements.end_undo_log();

@@ -32,7 +32,8 @@ struct SessionState {
   SessionContext context;
   PreparedStatementSet statements{context.shared};
   PortalSet portals;
-  TransactionController transactions{context, portals};
+  UndoLog undo_log{{context, statements, portals}};
+  TransactionController transactions{context, portals, undo_log};
   StatementExecutor executor{context, transactions, statements, portals};
   StatementTimer timer;
   bool is_executing = false;

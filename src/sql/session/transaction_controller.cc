@@ -106,7 +106,7 @@ Result<void> TransactionController::take_snapshot(bool is_strong) {
   options.is_strong |= is_strong;
   options.continues_transaction = state_.execution.snapshot_catalog != nullptr;
   // The end of a savepoint can restore the read-write mode.
-  options.requires_current_data |= !state_.execution.savepoints.empty();
+  options.requires_current_data |= state_.execution.has_savepoint;
   options.requires_current_data &= !state_.is_single_query;
   options.is_read_committed &= !state_.is_single_query;
   options.is_single_query = state_.is_single_query;
@@ -129,10 +129,7 @@ Result<void> TransactionController::take_snapshot(bool is_strong) {
     interactive_transaction_.reset();
     return result;
   }
-  for (Savepoint& savepoint : state_.execution.savepoints) {
-    savepoint.id = context_.transaction->create_savepoint();
-    savepoint.catalog = context_.get_catalog();
-  }
+  undo_log_.attach_transaction();
   return {};
 }
 
@@ -228,9 +225,7 @@ Result<void> TransactionController::load_snapshot_catalog() {
   TRY(attach_transaction(transaction));
   state_.replay_log.stop_recording();
   context_.used_trees.update_trees(*old_catalog, *context_.catalog);
-  for (Savepoint& savepoint : state_.execution.savepoints) {
-    savepoint.catalog = context_.get_catalog();
-  }
+  undo_log_.attach_catalog();
   return {};
 }
 
@@ -301,15 +296,9 @@ Result<void> TransactionController::refresh_catalog() {
 Result<void> TransactionController::run_one_shot(absl::FunctionRef<Result<void>()> body,
                                                  ExecutionKind kind) {
   CHECK(!has_snapshot());
-  const Settings::Snapshot settings = context_.settings.get_snapshot();
-  const TransactionStatus status = state_.status;
+  undo_log_.begin_one_shot();
   const auto execute_body = [&](Transaction& transaction) -> Result<void> {
-    context_.settings.restore_snapshot(settings);
-    context_.sequences.rewind_transaction();
-    context_.evaluation.random.counter = 0;
-    state_.status = status;
-    state_.execution = {.kind = kind};
-    if (SessionLocks* locks = context_.find_locks()) locks->discard_execution();
+    undo_log_.reset_execution(kind);
     if (state_.id && !context_.shared.outcomes.is_current(*state_.id)) state_.id.reset();
     const absl::Cleanup detach = [&] { detach_transaction(); };
     TRY(attach_transaction(transaction));
@@ -371,7 +360,7 @@ Result<bool> TransactionController::end_block(const ast::EndTransaction& stateme
   ast::BeginTransaction chained = inherited_modes_;
   // As in PostgreSQL, a failure outside any savepoint has already undone the modes that it set.
   if (statement.chains &&
-      (state_.status != TransactionStatus::kFailed || !state_.execution.savepoints.empty())) {
+      (state_.status != TransactionStatus::kFailed || state_.execution.has_savepoint)) {
     chained.modes.clear();
     for (const char* name :
          {"transaction_isolation", "transaction_read_only", "transaction_deferrable"}) {
@@ -395,51 +384,21 @@ Result<void> TransactionController::execute_savepoint_command(
     const ast::SavepointCommand& statement) {
   using Kind = ast::SavepointCommand::Kind;
   if (state_.status == TransactionStatus::kIdle) return make_no_block_error("a savepoint");
-  std::vector<Savepoint>& savepoints = state_.execution.savepoints;
-  if (statement.kind == Kind::kCreate) {
-    // A rollback invalidates tree cursors that running portals could open from now on.
-    TRY(portals_.buffer_running_portals());
-    // Those portals may have acquired the first locks of the session.
-    const SessionLocks* const locks = context_.find_locks();
-    savepoints.push_back(
-        {.name = statement.name,
-         .id = has_snapshot() ? context_.transaction->create_savepoint() : SavepointId(),
-         .settings = context_.settings.get_snapshot(),
-         .catalog = context_.get_catalog(),
-         .task_count = state_.execution.post_commit_tasks.size(),
-         .constraint_modes = state_.constraint_modes,
-         .deferred_check_count = state_.execution.deferred_checks.get_added_count(),
-         .write_count = context_.written_rows.get_write_count(),
-         .portal_creation_count = portals_.get_creation_count(),
-         .lock_count = locks == nullptr ? 0 : locks->get_transaction_lock_count()});
-    return {};
-  }
-  const auto savepoint =
-      std::ranges::find(savepoints.rbegin(), savepoints.rend(), statement.name, &Savepoint::name);
-  if (savepoint == savepoints.rend()) {
+  if (statement.kind == Kind::kCreate) return create_savepoint(statement.name).map([](auto) {});
+  const std::optional<std::size_t> index = undo_log_.find_savepoint(statement.name);
+  if (!index) {
     return make_error(ErrorCode::kInvalidSavepoint, R"(savepoint "{}" does not exist)",
                       statement.name);
   }
-  if (statement.kind == Kind::kRelease) {
-    if (has_snapshot()) context_.transaction->release_savepoint(savepoint->id);
-    TRY(context_.settings.restore_access_mode(savepoint->settings));
-    savepoints.erase(std::prev(savepoint.base()), savepoints.end());
-    return {};
-  }
-  portals_.close_portals_since(savepoint->portal_creation_count);
-  if (has_snapshot()) context_.transaction->roll_back_to(savepoint->id);
-  context_.settings.roll_back_to(savepoint->settings);
-  restore_catalog(savepoint->catalog);
-  if (context_.settings.is_serializable()) context_.used_trees.lock_schema_scans();
-  context_.foreign_key_events.clear();
-  context_.written_rows.roll_back_to(savepoint->write_count);
-  state_.constraint_modes = savepoint->constraint_modes;
-  state_.execution.deferred_checks.roll_back_to(savepoint->deferred_check_count);
-  state_.execution.post_commit_tasks.resize(savepoint->task_count);
-  if (SessionLocks* locks = context_.find_locks()) locks->roll_back_to(savepoint->lock_count);
-  savepoints.erase(savepoint.base(), savepoints.end());
-  state_.status = TransactionStatus::kInBlock;
+  if (statement.kind == Kind::kRelease) return undo_log_.release_savepoint(*index);
+  undo_log_.roll_back_to(*index);
   return {};
+}
+
+Result<std::size_t> TransactionController::create_savepoint(std::string name) {
+  // A rollback invalidates tree cursors that running portals could open from now on.
+  TRY(portals_.buffer_running_portals());
+  return undo_log_.create_savepoint(std::move(name));
 }
 
 Result<void> TransactionController::commit() {
@@ -467,10 +426,8 @@ void TransactionController::fail(bool has_lost) {
     return;
   }
   state_.status = TransactionStatus::kFailed;
-  if (!state_.execution.savepoints.empty()) {
-    if (SessionLocks* locks = context_.find_locks()) {
-      locks->roll_back_to(state_.execution.savepoints.back().lock_count);
-    }
+  if (state_.execution.has_savepoint) {
+    undo_log_.release_recent_locks();
     return;
   }
   // Without a savepoint to return to, nothing needs the snapshot any more.
@@ -496,12 +453,6 @@ Result<void> TransactionController::attach_transaction(Transaction& transaction)
   state_.execution.snapshot_schema_version = transaction.get_schema_version();
   state_.execution.newest_catalog = {context_.get_catalog(), transaction.get_schema_version()};
   return {};
-}
-
-void TransactionController::restore_catalog(const std::shared_ptr<const Catalog>& catalog) {
-  if (context_.get_catalog() == catalog) return;
-  context_.set_catalog(catalog);
-  context_.sequences.forget_missing_sequences();
 }
 
 void TransactionController::detach_transaction() {
@@ -640,7 +591,8 @@ void TransactionController::end_transaction(bool is_committed) {
     context_.settings.commit();
   } else {
     context_.settings.roll_back();
-    if (state_.execution.snapshot_catalog) restore_catalog(state_.execution.snapshot_catalog);
+    if (state_.execution.snapshot_catalog)
+      context_.restore_catalog(state_.execution.snapshot_catalog);
   }
   context_.sequences.end_transaction();
   // Each transaction has its own seed, so that a re-execution only has to reset the counter.
@@ -648,6 +600,7 @@ void TransactionController::end_transaction(bool is_committed) {
   context_.evaluation.random.counter = 0;
   if (state_.may_be_retry) retry_detector_.end_transaction(state_.has_lost);
   inherited_modes_.modes.clear();
+  undo_log_.clear_savepoints();
   state_ = {};
 }
 

@@ -8,6 +8,7 @@
 #include "sql/parser/utility_ast.h"
 #include "sql/session/portal.h"
 #include "sql/session/retry_detector.h"
+#include "sql/session/undo_log.h"
 
 namespace quorate {
 
@@ -15,8 +16,8 @@ namespace quorate {
 // takes a snapshot only when a statement needs one. Until then, it can still run one-shot.
 class TransactionController {
  public:
-  TransactionController(SessionContext& context, PortalSet& portals)
-      : context_(context), portals_(portals) {}
+  TransactionController(SessionContext& context, PortalSet& portals, UndoLog& undo_log)
+      : context_(context), portals_(portals), undo_log_(undo_log) {}
   TransactionController(const TransactionController&) = delete;
   TransactionController& operator=(const TransactionController&) = delete;
   ~TransactionController();
@@ -26,7 +27,7 @@ class TransactionController {
   [[nodiscard]] bool is_interactive() const { return interactive_transaction_ != nullptr; }
   // Returns whether it is too late to choose the isolation level, or one-shot execution.
   [[nodiscard]] bool has_fixed_modes() const {
-    return has_snapshot() || !state_.execution.savepoints.empty() ||
+    return has_snapshot() || state_.execution.has_savepoint ||
            (state_.execution.snapshot_catalog &&
             state_.execution.kind == ExecutionKind::kInteractive);
   }
@@ -83,6 +84,8 @@ class TransactionController {
   // Returns whether the transaction committed.
   Result<bool> end_block(const ast::EndTransaction& statement);
   Result<void> execute_savepoint_command(const ast::SavepointCommand& statement);
+  // See UndoLog::create_savepoint.
+  Result<std::size_t> create_savepoint(std::string name);
 
   // Ends the transaction, also on failure.
   Result<void> commit();
@@ -106,8 +109,6 @@ class TransactionController {
   [[nodiscard]] Result<void> validate_locks() const;
   Result<void> attach_transaction(Transaction& transaction);
   void detach_transaction();
-  // Returns to the catalog of an earlier point of the transaction.
-  void restore_catalog(const std::shared_ptr<const Catalog>& catalog);
   // Checks deferred constraints, and records the outcome if the transaction has an id.
   Result<void> prepare_commit();
   void release_transaction_id(TransactionOutcome outcome);
@@ -121,6 +122,7 @@ class TransactionController {
 
   SessionContext& context_;
   PortalSet& portals_;
+  UndoLog& undo_log_;
   TransactionState& state_ = context_.transaction_state;
   // Null in a one-shot transaction, whose runner owns context_.transaction.
   std::unique_ptr<Transaction> interactive_transaction_;
