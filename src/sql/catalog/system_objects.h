@@ -41,6 +41,8 @@ struct SystemFunction {
   bool is_volatile = false;
   // A statement that calls it counts as writing: it is never streamed from a read-only snapshot.
   bool is_writing = false;
+  // It can change or lock rows in the caller's transaction. Requires is_writing.
+  bool is_modifying = false;
   std::function<Result<Value>(StatementContext&, std::span<const Value>)> evaluate;
 };
 

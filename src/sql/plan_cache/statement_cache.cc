@@ -8,6 +8,7 @@
 #include "base/codec.h"
 #include "base/overloaded.h"
 #include "sql/plan/traversal.h"
+#include "sql/plan_cache/plan_properties.h"
 #include "sql/planner/planner.h"
 
 namespace quorate {
@@ -19,8 +20,7 @@ constexpr std::size_t kMaxCachedBytes = std::size_t{4} << 20U;
 constexpr std::size_t kMaxIdleExecutions = 32;
 constexpr std::size_t kMaxSearchPathCount = 64;
 
-// Only a prediction: it misses setval, and a locking clause in a subquery or view.
-// TransactionController::begin_query decides from the plan.
+// Spares planning ahead for a command that always writes. Only a plan shows that a query does not.
 bool is_writing(const ast::Query& query) {
   return std::holds_alternative<ast::Insert>(query.body) ||
          std::holds_alternative<ast::Update>(query.body) ||
@@ -28,6 +28,17 @@ bool is_writing(const ast::Query& query) {
          std::ranges::any_of(query.with, [](const ast::CommonTableExpression& common_table) {
            return is_writing(*common_table.query);
          });
+}
+
+StatementEffect get_plan_effect(const CachedPlan& cached) {
+  using enum StatementEffect;
+  const Plan& plan = *cached.plan;
+  if (cached.kind == StatementKind::kRead)
+    return assigns_transaction_id(plan) ? kSideEffect : kRead;
+  return cached.kind == StatementKind::kLocking || plan.is_modifying ||
+                 calls_modifying_function(plan)
+             ? kWrite
+             : kSideEffect;
 }
 
 StatementEffect classify_utility(const ast::UtilityStatement& statement) {
@@ -181,6 +192,18 @@ const ast::Query* ParsedStatement::find_parameterized_table_query() const {
   if (statement == nullptr || source_->find('$') == std::string::npos) return nullptr;
   const auto* creation = std::get_if<ast::CreateTableAs>(&statement->body);
   return creation == nullptr ? nullptr : creation->query.get();
+}
+
+Result<StatementEffect> ParsedStatement::resolve_effect(
+    StatementContext& context, const std::shared_ptr<const Catalog>& catalog) {
+  if (effect_ != StatementEffect::kRead) return effect_;
+  SearchPath search_path = context.get_session_search_path();
+  if (!resolved_effect_ || resolved_effect_->catalog_change_count != catalog->get_change_count() ||
+      resolved_effect_->search_path != search_path) [[unlikely]] {
+    const StatementEffect effect = get_plan_effect(*TRY(get_plan(context, catalog)));
+    resolved_effect_ = ResolvedEffect{catalog->get_change_count(), std::move(search_path), effect};
+  }
+  return resolved_effect_->effect;
 }
 
 Result<std::shared_ptr<CachedPlan>> ParsedStatement::get_plan(

@@ -26,6 +26,9 @@ enum class StatementEffect : std::uint8_t {
   kBegin,
   kCommit,
   kRead,
+  // Needs current data, as setval does, but writes no row that it could lose to a rival.
+  kSideEffect,
+  // Changes or locks rows.
   kWrite,
   // Cannot be part of a one-shot transaction.
   kInteractive,
@@ -81,6 +84,7 @@ class ParsedStatement {
 
   [[nodiscard]] const std::shared_ptr<const std::string>& get_source() const { return source_; }
   [[nodiscard]] const std::vector<Type>& get_declared_types() const { return declared_types_; }
+  // Returns what the syntax shows. resolve_effect can replace kRead.
   [[nodiscard]] StatementEffect get_effect() const { return effect_; }
   [[nodiscard]] const std::optional<ast::Statement>& get_syntax() const { return syntax_; }
 
@@ -111,16 +115,28 @@ class ParsedStatement {
                                                   const std::shared_ptr<const Catalog>& catalog,
                                                   std::span<const Type> parameter_types) const;
 
+  // Returns the effect of the plan for catalog, which includes those of views and functions.
+  Result<StatementEffect> resolve_effect(StatementContext& context,
+                                         const std::shared_ptr<const Catalog>& catalog);
+
   // For PreparedStatement::create.
   std::weak_ptr<PreparedStatement> latest_preparation;
   // For StatementRecorder::record_execution.
   std::shared_ptr<StatementEntry> statistics;
 
  private:
+  struct ResolvedEffect {
+    std::uint64_t catalog_change_count;
+    SearchPath search_path;
+    StatementEffect effect;
+  };
+
   std::shared_ptr<const std::string> source_;
   std::optional<ast::Statement> syntax_;
   std::vector<Type> declared_types_;
   StatementEffect effect_;
+  // Also kept for a plan that is not shareable.
+  std::optional<ResolvedEffect> resolved_effect_;
   std::shared_ptr<CachedPlan> plan_;
   // The most recent plans for other search paths than that of plan_.
   absl::flat_hash_map<SearchPath, std::shared_ptr<CachedPlan>> other_plans_;

@@ -5,7 +5,6 @@
 #include "base/prefetch.h"
 #include "runtime/fiber.h"
 #include "runtime/time_slice.h"
-#include "sql/session/plan_properties.h"
 #include "types/utf8.h"
 
 namespace quorate {
@@ -21,10 +20,14 @@ void yield_before_step(std::size_t step_index) {
   yield_if_slice_expired();
 }
 
-bool may_write(ParsedStatement& query, SessionContext& context) {
-  const Result<std::shared_ptr<CachedPlan>> cached = query.get_plan(context, context.get_catalog());
-  return !cached || (*cached)->kind != StatementKind::kRead ||
-         assigns_transaction_id(*(*cached)->plan);
+// A query that cannot be planned yet may depend on an earlier statement of its batch.
+StatementEffect resolve_effect(ParsedStatement& statement, SessionState& session) {
+  SessionContext& context = session.context;
+  Result<StatementEffect> effect = statement.resolve_effect(context, context.get_catalog());
+  if (!effect && session.transactions.refresh_catalog()) {
+    effect = statement.resolve_effect(context, context.get_catalog());
+  }
+  return effect.value_or(StatementEffect::kSideEffect);
 }
 
 }  // namespace
@@ -53,29 +56,31 @@ Result<void> Batch::execute() {
 StatementEffect Batch::get_effect(ParsedStatement& statement) {
   if (const auto* execute = statement.find_utility<ast::Execute>()) [[unlikely]] {
     const auto* target = session_.statements.find_statement(execute->name);
-    // The plan of target would not show a write by the arguments.
-    if (!inspects_plans_ && !may_redefine_statements_ && target != nullptr &&
+    if (!may_redefine_statements_ && target != nullptr &&
         (*target)->get_parsed().get_effect() == StatementEffect::kRead) {
-      return StatementEffect::kRead;
+      if (!inspects_plans_) return StatementEffect::kRead;
+      // The plan of target does not show the side effects of the arguments.
+      return std::max(StatementEffect::kSideEffect,
+                      resolve_effect(*(*target)->share_parsed(), session_));
     }
   }
-  if (inspects_plans_ && statement.has_plan() && may_write(statement, session_.context)) {
-    return StatementEffect::kWrite;
-  }
-  return statement.get_effect();
+  return inspects_plans_ ? resolve_effect(statement, session_) : statement.get_effect();
 }
 
-bool Batch::has_writing_plan(std::size_t begin) {
-  if (step_count_ - begin > kMaxPlannedStepCount || !session_.transactions.refresh_catalog()) {
-    return true;
-  }
+StatementEffect Batch::inspect_plans(std::size_t begin, std::size_t end) {
+  using enum StatementEffect;
+  if (end - begin > kMaxPlannedStepCount) return kSideEffect;
+  start_statement_timer();
   inspects_plans_ = true;
   const absl::Cleanup end_inspection = [&] { inspects_plans_ = false; };
-  for (std::size_t step_index = begin; step_index < step_count_; ++step_index) {
+  StatementEffect result = kRead;
+  for (std::size_t step_index = begin; step_index < end; ++step_index) {
     yield_before_step(step_index);
-    if (inspect_step(step_index, step_index == begin) == StatementEffect::kWrite) return true;
+    const StatementEffect effect = inspect_step(step_index, step_index == begin);
+    if (effect == kWrite) return effect;
+    if (effect == kSideEffect) result = effect;
   }
-  return false;
+  return result;
 }
 
 Result<void> Batch::plan_unprepared_query(Portal& portal) {
@@ -118,6 +123,7 @@ Batch::Segment Batch::find_segment(std::size_t begin) {
         may_redefine_statements_ = true;
         continue;
       case StatementEffect::kRead:
+      case StatementEffect::kSideEffect:
       case StatementEffect::kWrite:
         ++query_count;
         continue;
@@ -128,7 +134,10 @@ Batch::Segment Batch::find_segment(std::size_t begin) {
         break;
       case StatementEffect::kCommit:
         // The step then finds nothing left to commit, and only ends the block.
-        if (query_count > 0 && needs_commit) return {.end = step_index, .is_one_shot = true};
+        if (query_count > 0 &&
+            (needs_commit || inspect_plans(begin, step_index) == StatementEffect::kWrite)) {
+          return {.end = step_index, .is_one_shot = true};
+        }
         break;
       case StatementEffect::kInteractive:
         break;
@@ -136,13 +145,23 @@ Batch::Segment Batch::find_segment(std::size_t begin) {
     const bool is_last = step_index + 1 == step_count_ && ends_transaction_;
     return {.end = step_index + 1, .is_standalone = is_last && !is_in_block && query_count == 0};
   }
-  const bool is_whole = ends_transaction_ && !is_in_block && query_count > 0;
-  const bool has_several_queries = query_count > 1 || has_further_query_;
+  if (!ends_transaction_ || is_in_block || query_count == 0) return {.end = step_count_};
+  const StatementEffect effect =
+      needs_commit ? StatementEffect::kWrite : inspect_implicit_transaction(begin, query_count);
   return {.end = step_count_,
-          .is_one_shot = is_whole && needs_commit,
-          .is_standalone = is_whole && query_count == 1,
-          .has_only_queries =
-              is_whole && !needs_commit && !(has_several_queries && has_writing_plan(begin))};
+          .is_one_shot = effect == StatementEffect::kWrite,
+          .is_standalone = query_count == 1,
+          .has_only_queries = effect == StatementEffect::kRead};
+}
+
+// A single query can still get a current snapshot once its plan shows a side effect. A later query
+// cannot, so several are inspected with the newest catalog.
+StatementEffect Batch::inspect_implicit_transaction(std::size_t begin, std::size_t query_count) {
+  using enum StatementEffect;
+  if (query_count == 1 && !has_further_query_) {
+    return inspect_plans(begin, step_count_) == kWrite ? kWrite : kRead;
+  }
+  return session_.transactions.refresh_catalog() ? inspect_plans(begin, step_count_) : kSideEffect;
 }
 
 Result<void> Batch::execute_steps(std::size_t begin, std::size_t end) {

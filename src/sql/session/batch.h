@@ -65,15 +65,16 @@ class Batch {
     bool is_one_shot = false;
     // The segment is one statement, which is a whole implicit transaction.
     bool is_standalone = false;
-    // The segment is a whole implicit transaction whose syntax shows no write. With several
-    // queries, neither do their plans.
+    // The segment is a whole implicit transaction whose plans show no write. With several
+    // queries, they show no side effect either.
     bool has_only_queries = false;
   };
 
   void start_statement_timer();
   Segment find_segment(std::size_t begin);
-  // Returns whether a query from step begin on may write, lock a row or assign a transaction id.
-  bool has_writing_plan(std::size_t begin);
+  // Both return the strongest of kRead, kSideEffect and kWrite among the plans of their steps.
+  StatementEffect inspect_plans(std::size_t begin, std::size_t end);
+  StatementEffect inspect_implicit_transaction(std::size_t begin, std::size_t query_count);
   Result<void> execute_steps(std::size_t begin, std::size_t end);
   Result<void> execute_one_shot(std::size_t begin, std::size_t end);
 
@@ -83,7 +84,7 @@ class Batch {
   bool is_reexecuting_ = false;
   bool has_started_timer_ = false;
   bool has_further_query_ = false;
-  // Set during has_writing_plan.
+  // Set during inspect_plans.
   bool inspects_plans_ = false;
   // An inspected step is a PREPARE, so the target of a later EXECUTE is unknown.
   bool may_redefine_statements_ = false;

@@ -6,7 +6,7 @@
 #include <utility>
 #include <vector>
 
-#include "sql/session/plan_properties.h"
+#include "sql/plan_cache/plan_properties.h"
 #include "sql/settings/settings.h"
 
 namespace quorate {

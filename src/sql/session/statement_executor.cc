@@ -9,7 +9,7 @@
 #include "sql/copy/replayable_input.h"
 #include "sql/foreign_key/referential_actions.h"
 #include "sql/plan/privileges.h"
-#include "sql/session/plan_properties.h"
+#include "sql/plan_cache/plan_properties.h"
 
 namespace quorate {
 namespace {

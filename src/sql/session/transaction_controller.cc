@@ -14,7 +14,7 @@
 #include "sql/ddl/post_commit.h"
 #include "sql/ddl/schema_proposal.h"
 #include "sql/foreign_key/referential_actions.h"
-#include "sql/session/plan_properties.h"
+#include "sql/plan_cache/plan_properties.h"
 #include "sql/session/replay.h"
 #include "txn/conflict_error.h"
 #include "txn/internal_trees.h"

@@ -35,6 +35,20 @@ TEST_F(BatchTest, AutocommitLoserIsReexecutedAndShowsOnlyItsLastResult) {
   EXPECT_EQ(session_.streamed_row_count, 0);
 }
 
+TEST_F(BatchTest, QueryThatWritesOnlyInItsPlanIsReexecuted) {
+  peer_.run_statements("CREATE VIEW locked AS SELECT total FROM counters WHERE id = 1 FOR UPDATE");
+  for (const char* sql : {"TABLE locked", "SELECT 1; TABLE locked", "BEGIN; TABLE locked; COMMIT",
+                          "SELECT (SELECT total FROM counters WHERE id = 1 FOR UPDATE)"}) {
+    writer_.forced_conflict_count = 1;
+    EXPECT_THAT(session_.execute_query(sql).back(), testing::Not(HasSubstr("ERROR"))) << sql;
+    EXPECT_EQ(writer_.forced_conflict_count, 0) << sql;
+  }
+  session_.run_statements("PREPARE lock_counter AS TABLE locked");
+  writer_.forced_conflict_count = 1;
+  EXPECT_EQ(session_.execute_batch(make_pipeline({"EXECUTE lock_counter"})).back(), "SELECT 1");
+  EXPECT_EQ(session_.streamed_row_count, 0);
+}
+
 TEST_F(BatchTest, BlockWithinOneQueryIsReexecuted) {
   increment_on_peer_before_commit();
   EXPECT_THAT(session_.execute_query(fmt::format("BEGIN; {}; COMMIT; SELECT 7", kIncrement)),

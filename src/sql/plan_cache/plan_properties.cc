@@ -1,4 +1,4 @@
-#include "sql/session/plan_properties.h"
+#include "sql/plan_cache/plan_properties.h"
 
 #include <absl/strings/match.h>
 
@@ -78,6 +78,11 @@ void add_setting_reads(const plan::Expression& expression, SettingReads& reads) 
 bool calls_volatile_system_function(const Plan& plan) {
   return calls_system_function(plan,
                                [](const SystemFunction& function) { return function.is_volatile; });
+}
+
+bool calls_modifying_function(const Plan& plan) {
+  return calls_system_function(
+      plan, [](const SystemFunction& function) { return function.is_modifying; });
 }
 
 bool calls_current_setting(const Plan& plan) {
