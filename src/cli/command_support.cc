@@ -1,8 +1,35 @@
 #include "cli/command_support.h"
 
+#include <absl/strings/ascii.h>
+
 #include <cstdio>
 
 namespace quorate {
+namespace {
+
+std::string remove_leading_zeros(std::string text) {
+  absl::StripLeadingAsciiWhitespace(&text);
+  const std::size_t begin = text.starts_with('+') || text.starts_with('-') ? 1 : 0;
+  std::size_t end = begin;
+  while (end + 1 < text.size() && text[end] == '0' && absl::ascii_isdigit(text[end + 1])) {
+    ++end;
+  }
+  return text.erase(begin, end - begin);
+}
+
+}  // namespace
+
+void ignore_leading_zeros(CLI::App& command) {
+  for (CLI::Option* const option : command.get_options()) {
+    const std::string type_name = option->get_type_name();
+    if (type_name.starts_with("INT") || type_name.starts_with("UINT")) {
+      option->transform(remove_leading_zeros);
+    }
+  }
+  for (CLI::App* const subcommand : command.get_subcommands(/*filter=*/{})) {
+    ignore_leading_zeros(*subcommand);
+  }
+}
 
 void set_action(CLI::App& command, std::function<Result<void>()> action) {
   command.callback([action = std::move(action)] {

@@ -14,6 +14,10 @@ namespace quorate {
 // Makes command call action. A failure is printed and ends the program with exit code 1.
 void set_action(CLI::App& command, std::function<Result<void>()> action);
 
+// Makes the integer options of command and its subcommands decimal. CLI11 would read a value with a
+// leading zero as octal.
+void ignore_leading_zeros(CLI::App& command);
+
 // Adds an option whose text `parse` turns into a Result<T>.
 template <typename T, typename Parse>
 CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, std::optional<T>& value,

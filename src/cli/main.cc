@@ -6,6 +6,7 @@
 #include "cli/backup_commands.h"
 #include "cli/bench/bench_command.h"
 #include "cli/cluster_commands.h"
+#include "cli/command_support.h"
 #include "cli/node_commands.h"
 #include "cli/repository_commands.h"
 
@@ -51,5 +52,6 @@ int main(int argument_count, char** arguments) {
   quorate::add_backup_commands(application);
   quorate::add_repository_commands(application);
   quorate::add_bench_commands(application);
+  quorate::ignore_leading_zeros(application);
   CLI11_PARSE(application, argument_count, arguments);
 }

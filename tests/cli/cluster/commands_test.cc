@@ -156,6 +156,13 @@ TEST_F(ClusterCommandsTest, InvalidOptionsAreRefused) {
   EXPECT_FALSE(is_existing_path(get_cluster_file()));
 }
 
+TEST_F(ClusterCommandsTest, IntegerWithALeadingZeroIsDecimal) {
+  ASSERT_TRUE(is_success(start_cluster({"--segments", "010", "--replace-after-s=090"})));
+  const ClusterConfig config = load_cluster_file(get_cluster_file()).value();
+  EXPECT_EQ(config.segment_count, 10);
+  EXPECT_EQ(config.replace_after_s, 90);
+}
+
 TEST(ClusterInitTest, CreatesClusterFileAndCertificates) {
   const TemporaryDirectory directory;
   ASSERT_TRUE(is_success(
