@@ -16,12 +16,11 @@ three holders to release a replica, but none to release a retired node.
 
 ## Fix
 
-None. [Requiring a report of pages](new-intermediate-membership-erases-survivor.md) did not stop it. Requiring three holders was
+The replaced node [quarantines its data directory](replica-quarantine.md) before it adopts its release.
+[Requiring a report of pages](new-intermediate-membership-erases-survivor.md) had not stopped it. Requiring three holders was
 not tried. It would apply to every move, and nodes that are retired in different groups could
 [wait for each other](new-stale-nodes-wait-for-each-other.md) within the fault limit.
 
-Copy the survivors before a salvage.
-
 ## Test
 
-`tests/known_issues/intermediate_membership_bypasses_holders.py`, an expected failure.
+`tests/regressions/intermediate_membership_bypasses_holders.py`

@@ -23,9 +23,10 @@ A retired node needs that report too, if it has the pages or its page store is n
 At the end of a move, the retired node may have to ask its peers for that report before it adopts the version.
 No format changes.
 
-## Still open
+## Replaced
 
-The release of a retired node [needs no evidence of intact WALs](new-intermediate-membership-bypasses-holders.md).
+The [quarantine](replica-quarantine.md) has replaced the reports of pages, because the release of a retired node
+[still needed no intact WALs](new-intermediate-membership-bypasses-holders.md).
 
 ## Test
 

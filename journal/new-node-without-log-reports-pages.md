@@ -16,11 +16,8 @@ From reading the code: the emptied page store checkpoints its segments before it
 
 ## Fix
 
-None. Ignoring a checkpoint without entries was not tried. The intact nodes of a new volume have such checkpoints too, so a
-node could wait for them within the fault limit.
-
-Copy the survivors before a salvage.
+The replaced node [quarantines its data directory](replica-quarantine.md) before it adopts its release. The reports of pages are deleted.
 
 ## Test
 
-`tests/known_issues/node_without_log_reports_pages.py`, an expected failure.
+`tests/regressions/node_without_log_reports_pages.py`

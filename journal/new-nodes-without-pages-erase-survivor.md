@@ -31,12 +31,10 @@ Delaying only the erasure would not have helped. The adoption also drops the nod
   segment waits for one of those. From reading the code, it also waits if each of the three has a gap from the start of some log,
   until one has copied the pages. Emptying the node ends the wait.
 
-## Still open
+## Replaced
 
-From reading the code, not reproduced, and all beyond the fault limit:
-
-- An old copy of `pages/`, or one with damaged pages, counts as having the segment.
-- So does an emptied page store that checkpoints before it has learned that any log is truncated.
+The [quarantine](replica-quarantine.md) has replaced the reports of pages, because an old, damaged or
+[emptied](new-node-without-log-reports-pages.md) page store could still report a segment.
 
 ## Test
 

@@ -23,10 +23,11 @@ plus the network delay.
 
 A node that reaches no replica with the pages needs a peer that does. No format changes.
 
-## Still open
+## Replaced
 
-From reading the code, not reproduced: the reports of intact WALs are renewed in the same way.
+The [quarantine](replica-quarantine.md) has replaced the reports of pages, because testers kept bypassing them.
+Reports of intact WALs can still be renewed in the same way, but an adoption no longer erases a last copy.
 
 ## Test
 
-`LostPagesTest.RelayedReportOfPagesExpires`.
+`LostPagesTest`.

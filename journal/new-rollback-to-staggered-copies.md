@@ -17,23 +17,28 @@ Log 0 restarts short, and its new markers take the missing indexes. A dependency
 
 ## Fix
 
-Partial. While one of its replicas is inactive, a storage node sends the dependencies of its last entries on the logs that
-it does not hold as evidence for E1. With nodes that start together, the cluster now reports the loss, for 1 and for 50
-missing commits. After `force-restart`, the foreign key held in the case of 1.
+A cold start (R4) waits until all six replicas of every log, or three active ones, have reported the dependencies of their last
+entries (`DependencyTracker`). It then refuses a log that ends before a dependency. A full restart already waited for every log.
 
-It stays open if the six replicas of the shorter log restart before that evidence arrives: with the other three nodes
-started 3 s later, the payment was served in every run. Closing that needs an epoch in each dependency, which changes the
-format, or a restart that waits for the replicas of the other logs. Neither was attempted. `docs/recovery.md` requires
-copies of one instant.
+What failed before:
 
-A first version inferred the missing epoch in `LogRestart::record_applied`. That also changed how a damaged checkpoint is
-reported, and failed `DamagedWitnessTest.PagesWithoutAWalHaltTheCluster`.
+- Sending the dependencies without waiting for them. With the last three nodes started 3 s later, the payment was served in every run.
+- Inferring the missing epoch in `LogRestart::record_applied`. That also changed how a damaged checkpoint is
+  reported, and failed `DamagedWitnessTest.PagesWithoutAWalHaltTheCluster`.
+- Inferring it from the replica's own last chosen entry. Four copies from an earlier epoch would then pass. A dependency is now compared by its index alone.
+
+An epoch in each dependency was rejected, because it changes the format.
 
 ## Cost
 
-With more than six storage nodes, a restarting node sends one more small message per tick to each storage node.
+- A restarting node exchanges one more small message with each storage node every 100 ms.
+- A log can no longer restart ahead of the others. If one of its nodes fails for good while the cluster waits for another, that takes `force-restart`.
+
+## Still open
+
+From reading the code, not reproduced: a dependency passes if the shorter log has an unchosen entry of an earlier epoch at its index, or if
+only a retired node (M8) holds the dependent entry and starts late.
 
 ## Test
 
-`StaggeredCopiesTest.DependencyInAnotherLogPreventsTheRestart` for the fixed case, and the expected failure
-`tests/known_issues/rollback_to_staggered_copies.py` for the open one.
+`StaggeredCopiesTest` and `tests/regressions/rollback_to_staggered_copies.py`.

@@ -92,9 +92,10 @@ void add_force_restart_command(CLI::App& cluster) {
   struct Options : ClusterLocation, ForceRestartOptions {};
   const auto options = std::make_shared<Options>();
   CLI::App& command = *cluster.add_subcommand(
-      "force-restart", "Continue without storage nodes that cannot return; may lose commits");
+      "force-restart", "Continue from the running storage nodes' disks; may lose commits");
   command.footer(
-      "For a cluster whose status says that a restart waits, or that commits are lost.\nFour "
+      "For a cluster whose status says that a restart waits, or that commits are lost,\nand as the "
+      "last step of going back to copies of every disk.\nFour "
       "replicas of each log must be running, if necessary with empty directories.");
   add_location_options(command, *options);
   command.add_option("--without", options->excluded_names, "Storage nodes to fence")

@@ -43,6 +43,8 @@ struct NodeReport {
   bool shows_loss = false;
   // The node's disk holds what a forced restart has discarded.
   bool is_fenced = false;
+  // The subdirectories of `quarantine/` in a storage node's data directory (E7).
+  std::vector<std::string> quarantined_snapshots;
   // The answer to ControlRequest::describes_disk.
   std::optional<DiskSummary> disk;
   // Where ControlRequest::rollback_check continues, unless it has reached the last page.

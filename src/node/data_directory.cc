@@ -98,6 +98,17 @@ Result<void> DataDirectory::record_owners() {
   return is_existing_path(owners_path) ? Result<void>() : replace_file(owners_path, "");
 }
 
+Result<void> DataDirectory::copy_identity(const std::filesystem::path& copy_path) const {
+  for (const std::string_view name : {kIdentityFileName, kUnverifiedPagesFileName}) {
+    if (TRY(probe_path(path_ / name))) {
+      TRY(replace_file(copy_path / name, TRY(read_whole_file(path_ / name))));
+    }
+  }
+  DataDirectory copy(copy_path, FileDescriptor());
+  copy.owner_name_ = owner_name_;
+  return copy.record_owners();
+}
+
 Result<void> DataDirectory::create_volume(const std::filesystem::path& path,
                                           VolumeContents contents) {
   const DataDirectory directory(path, TRY(lock_directory(path)));

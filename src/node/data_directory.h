@@ -37,6 +37,10 @@ class DataDirectory {
   // Call once the restored WAL and pages are durable.
   Result<void> clear_restore_marker();
 
+  // Makes a data directory of this node from copy_path, which holds copies of the WAL and the
+  // pages.
+  Result<void> copy_identity(const std::filesystem::path& copy_path) const;
+
  private:
   DataDirectory(std::filesystem::path path, FileDescriptor lock)
       : path_(std::move(path)), lock_(std::move(lock)) {}

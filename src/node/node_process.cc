@@ -91,8 +91,17 @@ class NodeProcess {
 
   Result<void> run_until_shutdown() {
     loop_.run_until([&] {
-      return is_draining_ ? is_drain_timed_out_ || service_->is_drained() : service_->is_stale();
+      return is_draining_ ? is_drain_timed_out_ || service_->is_drained()
+                          : service_->is_stale() || service_->find_conflicting_zone();
     });
+    if (const std::optional<std::uint8_t> zone = service_->find_conflicting_zone()) {
+      return make_error(
+          ErrorCode::kConfigFileError,
+          "the cluster file has {0} in zone {1}, but the membership has it in zone {2}. "
+          "Set its zone back to {2}, and delete the file `identity` in its data "
+          "directory. To move a machine to another zone, use remove-node and add-node",
+          node_.name, get_zone_name(node_.zone), get_zone_name(*zone));
+    }
     if (!is_draining_) return replace_process();
     spdlog::info("stopped");
     return {};

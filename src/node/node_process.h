@@ -84,6 +84,10 @@ class NodeService {
 
   // Once this holds, the process replaces itself with a new one. See HaltCause::kStaleProcess.
   [[nodiscard]] virtual bool is_stale() const = 0;
+  // See StorageNode. Once there is one, the process exits.
+  [[nodiscard]] virtual std::optional<std::uint8_t> find_conflicting_zone() const {
+    return std::nullopt;
+  }
 
   // Begins a graceful shutdown. The process exits once is_drained, or after a timeout.
   virtual void drain() {}
@@ -101,7 +105,7 @@ void configure_process(const std::string& name);
 // Returns the number of log entries in snapshot. Its difference between nodes is their lag.
 [[nodiscard]] std::uint64_t count_entries(const Snapshot& snapshot);
 
-// Runs a node until SIGTERM or SIGINT and then exits the process. Returns only if it cannot start.
+// Runs a node until SIGTERM or SIGINT and then exits the process. Returns only an error.
 Result<void> run_node(NodeRole role, const NodeOptions& options);
 
 // Returns the cache size of each of process_count writers that share this machine.

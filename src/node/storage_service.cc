@@ -2,6 +2,7 @@
 
 #include "node/backup_source.h"
 #include "node/node_process.h"
+#include "node/quarantine_directory.h"
 #include "platform/file_disk.h"
 #include "platform/rocksdb_store.h"
 #include "runtime/fiber.h"
@@ -45,10 +46,26 @@ void add_restart_state(const StorageStatus& status, NodeReport& report) {
   if (!detail.empty()) report.detail = detail;
 }
 
+void add_quarantine_state(const QuarantineStatus& quarantine, NodeReport& report) {
+  report.quarantined_snapshots = quarantine.snapshot_names;
+  report.metrics.push_back({"quarantined_snapshots", quarantine.snapshot_names.size()});
+  if (!quarantine.error.empty()) {
+    report.detail = "cannot quarantine the replicas that have moved away: " + quarantine.error;
+  } else if (quarantine.is_creating_snapshot) {
+    report.detail = "quarantining the replicas that have moved away";
+  } else {
+    return;
+  }
+  report.is_ready = false;
+  // The peers are not missing. They have a later membership.
+  report.awaited_nodes.clear();
+}
+
 class StorageService final : public NodeService {
  public:
   StorageService(const NodeEnvironment& environment, std::unique_ptr<Disk> disk,
-                 std::unique_ptr<Disk> cold_disk, std::unique_ptr<KeyValueStore> store)
+                 std::unique_ptr<Disk> cold_disk, std::unique_ptr<KeyValueStore> store,
+                 std::unique_ptr<DiskSnapshots> snapshots)
       : loop_(environment.loop),
         data_directory_(*environment.data_directory),
         reserve_mb_(environment.config.disk_reserve_mb),
@@ -56,9 +73,10 @@ class StorageService final : public NodeService {
         disk_(std::move(disk)),
         cold_disk_(std::move(cold_disk)),
         store_(std::move(store)),
+        snapshots_(std::move(snapshots)),
         node_(get_topology(environment.config), environment.node.id,
               get_storage_options(environment), loop_, environment.network, *disk_, *cold_disk_,
-              *store_),
+              *store_, *snapshots_),
         backup_source_(loop_, node_, data_directory_.get_path() / "archived") {}
 
   Result<void> start() override {
@@ -124,6 +142,7 @@ class StorageService final : public NodeService {
     }
     if (status.is_disk_stalled) report.detail = "disk is stalled or full";
     add_restart_state(status, report);
+    add_quarantine_state(status.quarantine, report);
     return report;
   }
 
@@ -141,6 +160,9 @@ class StorageService final : public NodeService {
   }
   [[nodiscard]] bool is_stale() const override {
     return node_.get_history_guard().is_halted_by(HaltCause::kStaleProcess);
+  }
+  [[nodiscard]] std::optional<std::uint8_t> find_conflicting_zone() const override {
+    return node_.find_conflicting_zone();
   }
 
  private:
@@ -204,6 +226,7 @@ class StorageService final : public NodeService {
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<Disk> cold_disk_;
   std::unique_ptr<KeyValueStore> store_;
+  std::unique_ptr<DiskSnapshots> snapshots_;
   StorageNode node_;
   BackupSource backup_source_;
 };
@@ -217,15 +240,17 @@ Result<std::unique_ptr<NodeService>> create_storage_service(const NodeEnvironmen
       environment.config.storage_cache_mb.value_or(kDefaultCacheMb));
   std::unique_ptr<Disk> disk = TRY(open_file_disk(environment.loop, directory.get_wal_path()));
   std::unique_ptr<Disk> cold_disk = TRY(open_file_disk(environment.loop, directory.get_wal_path()));
-  std::unique_ptr<KeyValueStore> store =
+  std::unique_ptr<LocalKeyValueStore> local_store =
       create_rocksdb_store(environment.loop, directory.get_pages_path(), cache_mb << 20U);
+  auto snapshots = std::make_unique<QuarantineDirectory>(environment.loop, directory, *local_store);
+  std::unique_ptr<KeyValueStore> store = std::move(local_store);
   if (DiskFaultInjector* const injector = environment.disk_fault_injector) {
     disk = injector->decorate(std::move(disk));
     cold_disk = injector->decorate(std::move(cold_disk));
     store = injector->decorate(std::move(store));
   }
   return std::make_unique<StorageService>(environment, std::move(disk), std::move(cold_disk),
-                                          std::move(store));
+                                          std::move(store), std::move(snapshots));
 }
 
 }  // namespace quorate

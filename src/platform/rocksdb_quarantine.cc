@@ -255,6 +255,20 @@ Result<void> TableQuarantine::record_lost_keys(const std::vector<KeyInterval>& k
   return replace_file(lost_keys_path_, encode_lost_keys(recorded));
 }
 
+Result<void> TableQuarantine::link_into(const Path& copy_directory) const {
+  for (const Path& source : {detached_directory_, damaged_directory_, unreadable_directory_}) {
+    const Path target = copy_directory / source.filename();
+    for (const Path& file : TRY(list_files(source))) {
+      // copy_directory may be on another file system.
+      if (link_file(file, target)) continue;
+      TRY(replace_file(target / file.filename(), TRY(read_whole_file(file))));
+    }
+  }
+  const std::vector<KeyInterval> keys = read_lost_keys_file(lost_keys_path_);
+  if (keys.empty()) return {};
+  return replace_file(copy_directory / lost_keys_path_.filename(), encode_lost_keys(keys));
+}
+
 Result<void> TableQuarantine::clear() {
   TRY(remove_directory(damaged_directory_));
   TRY(remove_directory(unreadable_directory_));

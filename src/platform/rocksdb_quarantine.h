@@ -49,6 +49,9 @@ class TableQuarantine {
   [[nodiscard]] Result<std::vector<KeyInterval>> read_lost_keys() const;
   Result<void> clear();
 
+  // Adds the damaged tables and the records of lost keys to a copy of the database.
+  Result<void> link_into(const std::filesystem::path& copy_directory) const;
+
  private:
   // Returns no tables if the manifest is damaged.
   [[nodiscard]] Result<std::vector<rocksdb::LiveFileMetaData>> read_manifest() const;

@@ -4,6 +4,7 @@
 #include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
 #include <rocksdb/sst_file_writer.h>
+#include <rocksdb/utilities/checkpoint.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -142,7 +143,7 @@ class TableFileBatch final : public KeyValueStore::Batch {
   bool is_empty_ = true;
 };
 
-class RocksDbStore final : public KeyValueStore {
+class RocksDbStore final : public LocalKeyValueStore {
  public:
   RocksDbStore(EpollEventLoop& loop, std::filesystem::path directory, std::size_t cache_bytes)
       : directory_(std::move(directory)),
@@ -185,6 +186,12 @@ class RocksDbStore final : public KeyValueStore {
 
   void purge_replaced_values(Completion<void> completion) override {
     write_worker_.submit([this] { return record_damage(execute_purge()); }, std::move(completion));
+  }
+
+  void create_snapshot(std::filesystem::path directory, Completion<void> completion) override {
+    write_worker_.submit(
+        [this, directory = std::move(directory)] { return execute_snapshot(directory); },
+        std::move(completion));
   }
 
   void read(Query query, Completion<void> completion) override {
@@ -243,6 +250,15 @@ class RocksDbStore final : public KeyValueStore {
     const rocksdb::Status status = database_->CompactRange(options, nullptr, nullptr);
     needs_reopen_ = !status.ok();
     return convert_status(status);
+  }
+
+  Result<void> execute_snapshot(const std::filesystem::path& directory) {
+    if (needs_reopen_) TRY(open_database());
+    rocksdb::Checkpoint* checkpoint = nullptr;
+    TRY(convert_status(rocksdb::Checkpoint::Create(database_.get(), &checkpoint)));
+    const std::unique_ptr<rocksdb::Checkpoint> owned_checkpoint(checkpoint);
+    TRY(convert_status(owned_checkpoint->CreateCheckpoint(directory)));
+    return quarantine_.link_into(directory);
   }
 
   // Reads wait until the returned lock is released.
@@ -389,9 +405,9 @@ class RocksDbStore final : public KeyValueStore {
 
 }  // namespace
 
-std::unique_ptr<KeyValueStore> create_rocksdb_store(EpollEventLoop& loop,
-                                                    std::filesystem::path directory,
-                                                    std::size_t cache_bytes) {
+std::unique_ptr<LocalKeyValueStore> create_rocksdb_store(EpollEventLoop& loop,
+                                                         std::filesystem::path directory,
+                                                         std::size_t cache_bytes) {
   return std::make_unique<RocksDbStore>(loop, std::move(directory), cache_bytes);
 }
 

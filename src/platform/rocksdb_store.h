@@ -8,10 +8,18 @@
 
 namespace quorate {
 
-// Returns a KeyValueStore that keeps a RocksDB database in directory. cache_bytes bounds the
+// A KeyValueStore in a directory of the local file system.
+class LocalKeyValueStore : public KeyValueStore {
+ public:
+  // Durably creates directory, which opens as a store with the values and the lost keys as of the
+  // earlier calls. On the same file system, the two stores share their table files.
+  virtual void create_snapshot(std::filesystem::path directory, Completion<void> completion) = 0;
+};
+
+// Returns a store that keeps a RocksDB database in directory. cache_bytes bounds the
 // memory for data, index and filter blocks together.
-std::unique_ptr<KeyValueStore> create_rocksdb_store(EpollEventLoop& loop,
-                                                    std::filesystem::path directory,
-                                                    std::size_t cache_bytes);
+std::unique_ptr<LocalKeyValueStore> create_rocksdb_store(EpollEventLoop& loop,
+                                                         std::filesystem::path directory,
+                                                         std::size_t cache_bytes);
 
 }  // namespace quorate

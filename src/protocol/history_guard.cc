@@ -130,8 +130,16 @@ void HistoryGuard::halt(HaltCause cause, std::string description) {
 }
 
 void HistoryGuard::halt_for_lost_entry(const AppliedEntry& entry) {
-  halt(HaltCause::kLostEntry,
-       describe_lost_entry(entry, context_.get_placement().get_membership()));
+  if (entry.position.epoch == 0 || entry.position.epoch >= get_boundary_epoch()) {
+    halt(HaltCause::kLostEntry,
+         describe_lost_entry(entry, context_.get_placement().get_membership()));
+  } else if (entry.witness == context_.get_self()) {
+    // R6: the forced restart has chosen the history up to its boundary, so the witness is wrong.
+    halt(HaltCause::kFenced,
+         fmt::format("fenced: entry {} of epoch {} of log {} is of a history that a forced restart "
+                     "has discarded",
+                     entry.position.index, entry.position.epoch, entry.slot));
+  }
 }
 
 void HistoryGuard::report_lost_entry(Slot slot, LogPosition position) {

@@ -8,6 +8,7 @@
 #include "protocol/legacy_log_check.h"
 #include "protocol/messages.h"
 #include "protocol/placement.h"
+#include "runtime/event_loop.h"
 
 namespace quorate {
 
@@ -50,9 +51,6 @@ class HistoryGuard {
     // Returns whether a log replica was found empty or damaged, and has not recovered since (R4).
     // The successor of a retired node does not count.
     [[nodiscard]] virtual bool has_lost_log() const = 0;
-    // Returns whether the checkpoint lists segment, and holds the start of each log that the node
-    // knows to be truncated. A page store that was lost does not, until it has copied the segment.
-    [[nodiscard]] virtual bool has_segment_pages(SegmentId segment) const = 0;
     // Returns nullptr if the node does not hold the log.
     [[nodiscard]] virtual const LogHistory* find_log_history(Slot slot) const = 0;
     // Returns whether one of histories conflicts with the node's log.
@@ -62,6 +60,8 @@ class HistoryGuard {
     [[nodiscard]] virtual bool has_active_log() const = 0;
     // The guard has adopted further forced restarts.
     virtual void handle_forced_restart() = 0;
+    // See ReplicaQuarantine::adopt_when_safe.
+    virtual void adopt_when_safe(const Membership& next, Task adopt) = 0;
   };
 
   explicit HistoryGuard(NodeContext& context) : context_(context) {}
@@ -69,6 +69,7 @@ class HistoryGuard {
   void attach_storage(Storage& storage) { storage_ = &storage; }
   // Returns nullptr at a writer.
   [[nodiscard]] const Storage* find_storage() const { return storage_; }
+  [[nodiscard]] Storage* find_storage() { return storage_; }
   void attach_consumer(const LogConsumer& consumer) { consumer_ = &consumer; }
   // Takes list without any check, as when it comes from the node's own WAL.
   void set_forced_restarts(ForcedRestartList list);

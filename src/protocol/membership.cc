@@ -80,6 +80,24 @@ void ReplicaGroup::remove_step(std::size_t replica_index) {
   }
 }
 
+bool retains_replica(const ReplicaGroup& next, const Assignment& replica) {
+  return std::ranges::count(next.replicas, replica) > 0 ||
+         std::ranges::count(next.get_retirements(), replica, &Retirement::predecessor) > 0;
+}
+
+bool retains_data(const ReplicaGroup& group, const ReplicaGroup& next, NodeId node) {
+  if (!next.has_node(node)) return !group.has_node(node);
+  const bool is_successor =
+      std::ranges::any_of(next.get_retirements(), [&](const Retirement& retirement) {
+        return next.replicas.at(retirement.replica_index).node == node;
+      });
+  const auto retains_log = [&](const Assignment& replica) {
+    return replica.node != node || is_successor || retains_replica(next, replica);
+  };
+  return std::ranges::all_of(group.replicas, retains_log) &&
+         std::ranges::all_of(group.get_retirements(), retains_log, &Retirement::predecessor);
+}
+
 const Member* Membership::find_member(NodeId node) const {
   return find_by_id(members, node);
 }

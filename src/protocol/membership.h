@@ -85,6 +85,12 @@ struct ReplicaGroup {
   bool operator==(const ReplicaGroup&) const = default;
 };
 
+// Returns whether next lists replica as a replica or as retired.
+[[nodiscard]] bool retains_replica(const ReplicaGroup& next, const Assignment& replica);
+
+// Returns whether node keeps the log and the segment that it has in group (M5, M6, M8).
+[[nodiscard]] bool retains_data(const ReplicaGroup& group, const ReplicaGroup& next, NodeId node);
+
 // The nodes of a volume, and which of them hold each segment and log.
 struct Membership {
   MembershipVersion version = 0;

@@ -11,26 +11,10 @@ constexpr std::size_t kMaxMembershipCount = 16;
 // A holder is passed on only for this long, because its disk may since have been replaced.
 constexpr Duration kHolderTimeout = std::chrono::seconds(1);
 
-// Returns whether replica keeps its log and its segment in next (M5, M8).
-bool retains_replica(const ReplicaGroup& next, const Assignment& replica) {
-  return std::ranges::count(next.replicas, replica) > 0 ||
-         std::ranges::count(next.get_retirements(), replica, &Retirement::predecessor) > 0;
-}
-
 // Holds for the groups of consecutive versions.
 bool retains_replicas(const ReplicaGroup& group, const ReplicaGroup& next) {
   return std::ranges::all_of(
       group.replicas, [&](const Assignment& replica) { return retains_replica(next, replica); });
-}
-
-// Returns whether node is a replica or a retired node of group, and loses its data in next.
-bool releases_node(const ReplicaGroup& group, const ReplicaGroup& next, NodeId node) {
-  const auto* const replica = std::ranges::find(group.replicas, node, &Assignment::node);
-  if (replica != group.replicas.end()) return !retains_replica(next, *replica);
-  return !next.has_node(node) &&
-         std::ranges::any_of(group.get_retirements(), [&](const Retirement& retirement) {
-           return retirement.predecessor.node == node;
-         });
 }
 
 // E4 compares a notice only with the logs that the node holds.
@@ -50,10 +34,6 @@ bool is_direct_promotion(const Membership& current, const Membership& next) {
            return group.get_retirements().empty() &&
                   std::ranges::count(group.replicas, next.version, &Assignment::version) > 0;
          });
-}
-
-bool has_segment_pages(const HistoryGuard& guard, SegmentId segment) {
-  return guard.find_storage() != nullptr && guard.find_storage()->has_segment_pages(segment);
 }
 
 }  // namespace
@@ -113,16 +93,6 @@ MembershipEvidence MembershipVerifier::create_evidence(
       evidence.holders.push_back(node);
     }
   }
-  for (const auto& [segment, report_time] : recorded.directly_reported_segments) {
-    if (is_recent(report_time)) evidence.reported_segments.push_back(segment);
-  }
-  const Placement& placement = context_.get_placement();
-  for (const SegmentId segment : placement.get_stored_segments(context_.get_self())) {
-    if (std::ranges::count(placement.get_segment_sources(segment), context_.get_self()) > 0 &&
-        has_segment_pages(guard, segment)) {
-      evidence.own_segments.push_back(segment);
-    }
-  }
   return evidence;
 }
 
@@ -141,19 +111,10 @@ void MembershipVerifier::record_evidence(MembershipId id, const MembershipEviden
   for (const NodeId node : evidence.holders) {
     if (get_node_index(node) < kMaxNodeCount) recorded.holders[node] = context_.get_time();
   }
-  for (const auto* const segments : {&evidence.own_segments, &evidence.reported_segments}) {
-    for (const SegmentId segment : *segments) {
-      recorded.segments[segment] = context_.get_time();
-    }
-  }
-  for (const SegmentId segment : evidence.own_segments) {
-    recorded.directly_reported_segments[segment] = context_.get_time();
-  }
 }
 
 void MembershipVerifier::record_peer_replicas(NodeId sender, const MembershipNotice& notice) {
-  PeerReplicas& peer = peer_replicas_[sender] = {.report_time = context_.get_time(),
-                                                 .segments = notice.evidence.own_segments};
+  PeerReplicas& peer = peer_replicas_[sender] = {.report_time = context_.get_time()};
   if (std::ranges::count(notice.evidence.holders, sender) == 0) return;
   for (std::size_t index = 0; index < notice.membership.groups.size(); ++index) {
     for (const Assignment& replica : notice.membership.groups[index].replicas) {
@@ -166,7 +127,7 @@ bool MembershipVerifier::is_reported_intact(std::size_t group_index,
                                             const Assignment& replica) const {
   const auto peer = peer_replicas_.find(replica.node);
   if (peer == peer_replicas_.end()) return false;
-  const auto& [report_time, assignments, segments] = peer->second;
+  const auto& [report_time, assignments] = peer->second;
   const auto assignment = assignments.find(group_index);
   return is_recent(report_time) && assignment != assignments.end() && assignment->second == replica;
 }
@@ -204,26 +165,6 @@ bool MembershipVerifier::has_enough_holders(const Membership& next,
   return std::ranges::equal(context_.get_placement().get_membership().groups, next.groups, is_held);
 }
 
-bool MembershipVerifier::releases_last_pages(const Membership& next,
-                                             const Evidence& evidence) const {
-  const Placement& placement = context_.get_placement();
-  const NodeId self = context_.get_self();
-  return std::ranges::any_of(placement.get_stored_segments(self), [&](SegmentId segment) {
-    const ReplicaGroup& next_group = next.groups.at(segment);
-    if (!releases_node(placement.get_group(segment), next_group, self)) return false;
-    // A page store that is not open yet may have the pages.
-    const HistoryGuard& guard = context_.get_history_guard();
-    if (guard.get_held_positions() && !has_segment_pages(guard, segment)) return false;
-    const auto report = evidence.segments.find(segment);
-    if (report != evidence.segments.end() && is_recent(report->second)) return false;
-    // A replica at another version counts too, because it may be waiting for this node.
-    return std::ranges::none_of(next_group.replicas, [&](const Assignment& replica) {
-      return is_reported_intact(segment, replica) &&
-             std::ranges::count(peer_replicas_.at(replica.node).segments, segment) > 0;
-    });
-  });
-}
-
 bool MembershipVerifier::is_source_ahead(const MembershipNotice& notice, Slot slot) const {
   const LogHistory* const log = context_.get_history_guard().find_log_history(slot);
   return log != nullptr && !log->epochs.empty() && slot < notice.received.size() &&
@@ -248,10 +189,6 @@ bool MembershipVerifier::is_confirmed(MembershipId id, const MembershipNotice& n
   // A storage node knows its applied entries only once its page store has started.
   const LogHistories applied = context_.get_history_guard().get_received_histories();
   if (releases_replicas && (applied.empty() || !has_enough_holders(notice.membership, evidence))) {
-    return false;
-  }
-  if (!is_direct_promotion(current, notice.membership) &&
-      releases_last_pages(notice.membership, evidence)) {
     return false;
   }
   // An epoch can be chosen after the commit of the next version, by replicas that do not know of

@@ -36,18 +36,12 @@ class MembershipVerifier {
     std::set<LogEpoch> epochs;
     // When each was last reported.
     std::map<NodeId, MonotonicTime> holders;
-    std::map<SegmentId, MonotonicTime> segments;
-    // Reports by the node that has the pages. Only these are passed on, because two nodes would
-    // otherwise renew each other's report indefinitely.
-    std::map<SegmentId, MonotonicTime> directly_reported_segments;
   };
 
   struct PeerReplicas {
     MonotonicTime report_time;
     // By the index of the group.
     std::map<std::size_t, Assignment> assignments;
-    // See MembershipEvidence::own_segments.
-    std::vector<SegmentId> segments;
   };
 
   [[nodiscard]] const Evidence& get_evidence(MembershipId id) const;
@@ -56,9 +50,6 @@ class MembershipVerifier {
   // Returns whether this node is a storage node with a non-empty and intact disk.
   [[nodiscard]] bool is_holder() const;
   [[nodiscard]] bool has_enough_holders(const Membership& next, const Evidence& evidence) const;
-  // Returns whether next releases a segment whose pages this node has as a replica or a retired
-  // node, although no node that stores the segment in next has recently reported its pages.
-  [[nodiscard]] bool releases_last_pages(const Membership& next, const Evidence& evidence) const;
   [[nodiscard]] bool is_recent(MonotonicTime report_time) const;
   // Returns whether the source of notice has applied a later epoch than this node's replica of the
   // log holds, so that E4 cannot compare them.

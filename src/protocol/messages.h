@@ -238,6 +238,17 @@ struct RestartReply {
   LogHistories histories;
 };
 
+// E1. A node sends it to every storage node while one of its log replicas is inactive.
+struct DependencyReport {
+  bool requests_reply = false;
+  // Those of the last entries of the sender's logs.
+  Snapshot dependencies;
+  // Per log, whether the sender is an active replica.
+  std::array<bool, kSlotCount> is_active{};
+  // As in RestartRequest.
+  LogHistories histories;
+};
+
 // M3. From a promoted replica to the node that it replaces.
 struct HandoverRequest {
   Slot slot = 0;
@@ -446,10 +457,6 @@ struct MembershipEvidence {
   std::vector<LogEpoch> epochs;
   // Those that are storage nodes with a non-empty and intact disk.
   std::vector<NodeId> holders;
-  // The segments whose pages the sender has, as a replica or a retired node.
-  std::vector<SegmentId> own_segments;
-  // The segments whose pages one of them has recently reported.
-  std::vector<SegmentId> reported_segments;
 };
 
 // M1, E6. Asks for a MembershipNotice whose evidence covers epochs.
@@ -467,6 +474,15 @@ struct MembershipNotice {
   // Set if the sender has no active log replica, and repeats the notice of this node.
   std::optional<NodeId> source;
   MembershipEvidence evidence;
+};
+
+// E7. Answered only by a storage node that has recovered and has a quorum.
+struct HealthRequest {
+  Nonce nonce = 0;
+};
+
+struct HealthReply {
+  Nonce nonce = 0;
 };
 
 // Asks to become or remain a member.
@@ -500,16 +516,15 @@ struct RelayedPacket {
 };
 
 // The order of the alternatives is part of the wire format.
-using Message =
-    std::variant<VoteRequest, VoteReply, AbortNotice, CommitNotice, FenceRequest, FenceReply,
-                 ClaimUpdate, TurnNotice, AppendRequest, LogStatusReport, EpochRequest, EpochReply,
-                 Heartbeat, CopyLogRequest, CopyLogReply, RestartRequest, RestartReply, ChosenEntry,
-                 FetchRequest, FetchReply, SyncRequest, SyncReply, PageRequest, PageReply,
-                 CheckpointReport, CopyPagesRequest, CopyPagesReply, ForeignAbortNotice,
-                 WatchRequest, WatchReply, CheckpointRequest, MembershipNotice, MemberStatus,
-                 HandoverRequest, HandoverReply, PageComparison, SnapshotHold, LinkReport,
-                 RelayedPacket, LostEntryNotice, TickCountNotice, ForcedRestartNotice,
-                 MembershipRequest, BackfillRequest, BackfillReply>;
+using Message = std::variant<
+    VoteRequest, VoteReply, AbortNotice, CommitNotice, FenceRequest, FenceReply, ClaimUpdate,
+    TurnNotice, AppendRequest, LogStatusReport, EpochRequest, EpochReply, Heartbeat, CopyLogRequest,
+    CopyLogReply, RestartRequest, RestartReply, ChosenEntry, FetchRequest, FetchReply, SyncRequest,
+    SyncReply, PageRequest, PageReply, CheckpointReport, CopyPagesRequest, CopyPagesReply,
+    ForeignAbortNotice, WatchRequest, WatchReply, CheckpointRequest, MembershipNotice, MemberStatus,
+    HandoverRequest, HandoverReply, PageComparison, SnapshotHold, LinkReport, RelayedPacket,
+    LostEntryNotice, TickCountNotice, ForcedRestartNotice, MembershipRequest, BackfillRequest,
+    BackfillReply, DependencyReport, HealthRequest, HealthReply>;
 
 // What the network carries.
 struct Packet {

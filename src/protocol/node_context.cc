@@ -198,7 +198,7 @@ std::optional<Message> NodeContext::decode_packet(NodeId sender, std::string_vie
   } else if (!history_guard_.admit_packet(sender, *packet)) {
     return std::nullopt;
   } else if (auto* const notice = std::get_if<MembershipNotice>(&packet->message)) {
-    handle_notice(sender, packet->membership, std::move(*notice));
+    handle_notice(sender, packet->membership, *notice);
   } else if (const auto* const request = std::get_if<MembershipRequest>(&packet->message)) {
     handle_request(sender, packet->membership, *request);
   } else if (packet->membership != placement_.get_id()) {
@@ -209,7 +209,8 @@ std::optional<Message> NodeContext::decode_packet(NodeId sender, std::string_vie
   return std::nullopt;
 }
 
-void NodeContext::handle_notice(NodeId sender, MembershipId membership, MembershipNotice notice) {
+void NodeContext::handle_notice(NodeId sender, MembershipId membership,
+                                const MembershipNotice& notice) {
   verifier_.record_peer_replicas(sender, notice);
   const bool is_later = notice.membership.version > placement_.get_version();
   if (!is_later && membership != placement_.get_id()) return;
@@ -220,8 +221,13 @@ void NodeContext::handle_notice(NodeId sender, MembershipId membership, Membersh
     query_peer_replicas();
     return;
   }
-  history_guard_.record_membership_source(sender, notice);
-  adopt_membership(std::move(notice.membership));
+  auto adopt = [this, sender, notice] {
+    history_guard_.record_membership_source(sender, notice);
+    adopt_membership(notice.membership);
+  };
+  HistoryGuard::Storage* const storage = history_guard_.find_storage();
+  is_later&& storage != nullptr ? storage->adopt_when_safe(notice.membership, std::move(adopt))
+                                : adopt();
 }
 
 // Peers that also lack the later membership send their notices only on request (E6).

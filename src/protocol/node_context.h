@@ -87,7 +87,7 @@ class NodeContext {
   [[nodiscard]] std::optional<MembershipNotice> create_notice(
       std::span<const LogEpoch> queried_epochs) const;
   void send_membership(NodeId destination);
-  void handle_notice(NodeId sender, MembershipId membership, MembershipNotice notice);
+  void handle_notice(NodeId sender, MembershipId membership, const MembershipNotice& notice);
   void query_peer_replicas();
   void handle_request(NodeId sender, MembershipId membership, const MembershipRequest& request);
   void handle_other_membership(NodeId sender, MembershipId membership);

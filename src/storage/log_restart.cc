@@ -50,6 +50,7 @@ void LogRestart::start_exchange(Phase phase) {
   replies_ = {};
   previous_repliers_.reset();
   required_entry_ = applied_entry_;
+  required_dependency_ = dependencies_.get_dependency();
   merge_target_ = {};
   send_requests();
 }
@@ -95,6 +96,7 @@ void LogRestart::handle_forced_restart() {
   });
   log_.learn_incarnations(incarnations);
   applied_entry_ = {};
+  dependencies_ = DependencyTracker(slot_);
   excluded_nodes_.reset();
   if (checkpointed_) start_exchange(Phase::kQuerying);
 }
@@ -206,13 +208,20 @@ bool LogRestart::has_intact_peers() const {
   return intact_peers_.count() >= kPeerQuorum;
 }
 
-bool LogRestart::is_required_entry_lost() const {
-  return std::max(merge_target_, log_.get_entries().get_last()) < required_entry_.position;
+NodeSet LogRestart::get_unreported_nodes() const {
+  return excluded_nodes_ ? NodeSet() : dependencies_.get_missing_nodes(context_.get_placement());
+}
+
+std::optional<AppliedEntry> LogRestart::find_lost_entry() const {
+  const LogPosition last = std::max(merge_target_, log_.get_entries().get_last());
+  if (last < required_entry_.position) return required_entry_;
+  if (last.index < required_dependency_.position.index) return required_dependency_;
+  return std::nullopt;
 }
 
 void LogRestart::add_obstacles(RestartObstacles& obstacles) const {
   if (phase_ > Phase::kRegistering) return;
-  NodeSet missing_nodes;
+  NodeSet missing_nodes = phase_ticks_ > kMissingPeerTicks ? get_unreported_nodes() : NodeSet();
   for (std::size_t index = 0; index < kReplicaCount; ++index) {
     if (is_required_peer(index) &&
         context_.get_tick_count() - last_reply_ticks_.at(index) > kMissingPeerTicks) {
@@ -229,7 +238,7 @@ void LogRestart::add_obstacles(RestartObstacles& obstacles) const {
   obstacles.unconfirmed_nodes |= missing_nodes & unconfirmed_nodes;
   if (missing_nodes.any() || !find_all_repliers()) return;
   if (!has_enough_intact_disks()) obstacles.lacks_intact_disks = true;
-  if (is_required_entry_lost()) obstacles.lost_entry = required_entry_;
+  if (const std::optional<AppliedEntry> entry = find_lost_entry()) obstacles.lost_entry = entry;
 }
 
 void LogRestart::check_quorum() {
@@ -238,6 +247,9 @@ void LogRestart::check_quorum() {
     // that holds a chosen entry.
     const std::optional<Processes> repliers = find_all_repliers();
     if (phase_ == Phase::kTakingOver || !repliers || !has_enough_intact_disks()) return;
+    // E1: another log may depend on an entry that all six replicas have lost. A dependency has no
+    // epoch, so the marker that follows this restart would satisfy it.
+    if (get_unreported_nodes().any()) return;
     // Equal processes in consecutive exchanges were all running at one instant, at which at most
     // three had lost their disks. Replies from different times could come from more than three.
     if (repliers != previous_repliers_) {
@@ -247,7 +259,7 @@ void LogRestart::check_quorum() {
     }
     PROBE("restart.cold_start");
   }
-  if (is_required_entry_lost()) {
+  if (find_lost_entry()) {
     PROBE("restart.refused_rolled_back_log");
     return;
   }

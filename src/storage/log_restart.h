@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/node_context.h"
+#include "storage/dependency_tracker.h"
 #include "storage/durable_log.h"
 #include "storage/log_handover.h"
 #include "storage/restart_obstacles.h"
@@ -30,6 +31,9 @@ class LogRestart {
   void start(LogPosition checkpointed, bool is_new_volume);
   // E1: the replica does not become active with a log that ends before position.
   void record_applied(NodeId witness, LogPosition position);
+  void record_dependencies(NodeId sender, const DependencyReport& report) {
+    dependencies_.record_report(sender, report);
+  }
 
   // Supersedes every earlier incarnation of the six replicas, and starts over.
   void handle_forced_restart();
@@ -70,7 +74,10 @@ class LogRestart {
   // Returns the processes that have replied, once every peer has.
   [[nodiscard]] std::optional<Processes> find_all_repliers() const;
   [[nodiscard]] bool has_enough_intact_disks() const;
-  [[nodiscard]] bool is_required_entry_lost() const;
+  // Returns the nodes whose dependencies R4 still needs.
+  [[nodiscard]] NodeSet get_unreported_nodes() const;
+  // Returns an applied entry that no log of the exchange holds (E1).
+  [[nodiscard]] std::optional<AppliedEntry> find_lost_entry() const;
   void start_exchange(Phase phase);
   void send_requests();
   void check_quorum();
@@ -90,6 +97,7 @@ class LogRestart {
   LogCopier& copier_;
   Task on_active_;
   LogHandover handover_;
+  DependencyTracker dependencies_{slot_};
 
   Phase phase_ = Phase::kQuerying;
   std::uint64_t phase_ticks_ = 0;
@@ -114,6 +122,8 @@ class LogRestart {
   // The highest known now, and the highest known when the exchange started.
   AppliedEntry applied_entry_;
   AppliedEntry required_entry_;
+  // That of dependencies_ when the exchange started.
+  AppliedEntry required_dependency_;
   // The highest last position in the registration replies.
   LogPosition merge_target_;
   // The last position at the previous check_merge.

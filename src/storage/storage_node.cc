@@ -23,34 +23,11 @@ Slot get_slot(const T& message) {
   }
 }
 
-// E1: a writer has applied the dependencies of each entry, even of an unchosen one. The replicas
-// of a log that this node does not hold may have no other evidence of them.
-void send_dependencies(NodeContext& context, const LogStore& logs) {
-  Snapshot dependencies;
-  for (Slot slot = 0; slot < kSlotCount; ++slot) {
-    const CommitLog* const log = logs.find_entries(slot);
-    // A forced restart may have discarded the dependencies of an earlier entry.
-    if (log != nullptr &&
-        log->get_last_header().position.epoch >= context.get_history_guard().get_boundary_epoch()) {
-      dependencies.unite(log->get_last_header().dependencies);
-    }
-  }
-  LogPositions applied;
-  for (Slot slot = 0; slot < kSlotCount; ++slot) {
-    if (logs.find_entries(slot) == nullptr) applied.at(slot).index = dependencies[slot];
-  }
-  if (applied == LogPositions()) return;
-  context.send(context.get_placement().get_storage_nodes(),
-               SyncRequest{.applied = applied,
-                           .sender = context.get_process(),
-                           .tick_count = context.get_tick_count()});
-}
-
 }  // namespace
 
 StorageNode::StorageNode(const Topology& topology, NodeId self, StorageOptions options,
                          EventLoop& loop, Network& network, Disk& disk, Disk& cold_disk,
-                         KeyValueStore& store)
+                         KeyValueStore& store, DiskSnapshots& snapshots)
     : topology_(topology),
       options_(options),
       network_(network),
@@ -59,18 +36,35 @@ StorageNode::StorageNode(const Topology& topology, NodeId self, StorageOptions o
       logs_(context_, options_, disk, cold_disk, progress_),
       database_(
           loop, store, [this] { start_segments(); },
-          [this] { return segments_ ? segments_->get_applied() : Snapshot(); }) {}
+          [this] { return segments_ ? segments_->get_applied() : Snapshot(); }),
+      quarantine_(context_, snapshots, logs_.get_wal(), database_) {}
 
 Result<void> StorageNode::start() {
   network_.set_receiver(*this);
   context_.get_history_guard().attach_storage(*this);
-  context_.adopt_membership(TRY(logs_.open(topology_)));
+  TRY(quarantine_.load_snapshots());
+  Membership membership = TRY(logs_.open(topology_));
+  if (!check_zone(membership)) return {};
+  context_.adopt_membership(std::move(membership));
   database_.open();
   context_.start_ticking([this] { tick(); });
   return {};
 }
 
+bool StorageNode::check_zone(const Membership& membership) {
+  const Member* const member = membership.find_member(context_.get_self());
+  if (member != nullptr && member->info.zone != context_.get_info().zone) {
+    conflicting_zone_ = member->info.zone;
+  }
+  return !conflicting_zone_;
+}
+
+void StorageNode::adopt_when_safe(const Membership& next, Task adopt) {
+  if (check_zone(next)) quarantine_.adopt_when_safe(next, std::move(adopt));
+}
+
 void StorageNode::handle_membership_change() {
+  quarantine_.handle_membership_change();
   progress_.handle_membership_change();
   logs_.handle_membership_change();
   if (segments_) segments_->handle_membership_change();
@@ -128,20 +122,30 @@ LogHistories StorageNode::get_checkpointed_histories() const {
   return histories;
 }
 
-bool StorageNode::has_segment_pages(SegmentId segment) const {
-  const Checkpoint& checkpoint = database_.get_checkpoint();
-  const Snapshot held = checkpoint.get_held(segment);
+// E1: a writer has applied the dependencies of each entry, even of an unchosen one.
+DependencyReport StorageNode::create_dependency_report(bool requests_reply) const {
+  const HistoryGuard& guard = context_.get_history_guard();
+  DependencyReport report{.requests_reply = requests_reply,
+                          .histories = guard.get_latest_histories()};
+  const auto durable_positions = logs_.get_durable_positions();
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    report.is_active.at(slot) = durable_positions.at(slot).has_value();
     const CommitLog* const log = logs_.find_entries(slot);
-    const bool is_truncated = log != nullptr && log->get_base().position.index > 0;
-    const bool has_gap = held[slot] < checkpoint.logs.at(slot).position.index;
-    if (held[slot] == 0 && (is_truncated || has_gap)) return false;
+    // A forced restart may have discarded the dependencies of an earlier entry.
+    if (log != nullptr && log->get_last().epoch >= guard.get_boundary_epoch()) {
+      report.dependencies.unite(log->get_last_header().dependencies);
+    }
   }
-  return checkpoint.lists_segment(segment);
+  return report;
 }
 
 void StorageNode::tick() {
-  if (!logs_.is_active()) send_dependencies(context_, logs_);
+  quarantine_.tick(segments_ && segments_->has_quorum());
+  if (quarantine_.get_status().is_creating_snapshot) return;
+  if (context_.is_heartbeat_tick() && !logs_.is_active()) {
+    context_.send(get_placement().get_storage_nodes(),
+                  create_dependency_report(/*requests_reply=*/true));
+  }
   logs_.tick(database_.get_checkpoint());
   if (segments_) segments_->tick();
   if (!context_.is_heartbeat_tick()) return;
@@ -177,7 +181,8 @@ StorageStatus StorageNode::get_status() const {
                        .is_wal_lost = is_wal_lost(),
                        .is_rolling_back = is_rolling_back_,
                        .is_scanning_origins = origin_scanner_ && !origin_scanner_->is_finished(),
-                       .halt = context_.get_history_guard().get_halt()};
+                       .halt = context_.get_history_guard().get_halt(),
+                       .quarantine = quarantine_.get_status()};
   if (segments_) {
     status.are_logs_active = logs_.is_active();
     status.is_ready = status.are_logs_active && segments_->has_recovered() && !status.halt;
@@ -284,6 +289,7 @@ void StorageNode::handle_disconnect(NodeId peer) {
 }
 
 void StorageNode::handle_message(NodeId sender, std::string_view encoded) {
+  if (quarantine_.get_status().is_creating_snapshot) return;
   if (std::optional<Message> message = context_.receive(sender, encoded)) {
     std::visit([&](auto& alternative) { dispatch(sender, alternative); }, *message);
   }
@@ -294,6 +300,7 @@ template <typename T>
 void StorageNode::dispatch(NodeId sender, T& message) {
   if constexpr (Handles<ClusterProgress, T>) progress_.handle(sender, message);
   if constexpr (Handles<LogStore, T>) logs_.handle(sender, message);
+  if constexpr (Handles<ReplicaQuarantine, T>) quarantine_.handle(sender, message);
   if constexpr (Handles<LogReplica, T>) {
     if constexpr (OneOf<T, AppendRequest, CopyLogReply>) {
       if (!logs_.has_log_capacity()) return;
@@ -315,6 +322,25 @@ void StorageNode::dispatch(NodeId sender, T& message) {
   }
   if constexpr (Handles<SegmentReplica, T>) {
     if (segments_) segments_->handle(sender, std::move(message));
+  }
+}
+
+void StorageNode::dispatch(NodeId sender, DependencyReport& report) {
+  if (has_conflict(report.histories)) return;
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    if (LogReplica* const replica = logs_.find_replica(slot)) {
+      replica->get_restart().record_dependencies(sender, report);
+    }
+  }
+  if (report.requests_reply) {
+    context_.send(sender, create_dependency_report(/*requests_reply=*/false));
+  }
+}
+
+void StorageNode::dispatch(NodeId sender, HealthRequest& request) {
+  const StorageStatus status = get_status();
+  if (status.is_ready && status.has_quorum && !status.is_disk_stalled) {
+    context_.send(sender, HealthReply{request.nonce});
   }
 }
 

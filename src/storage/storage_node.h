@@ -5,6 +5,7 @@
 #include "storage/log_store.h"
 #include "storage/origin_scanner.h"
 #include "storage/page_rollback.h"
+#include "storage/replica_quarantine.h"
 #include "storage/segment_replica.h"
 #include "storage/writer_clocks.h"
 
@@ -50,13 +51,15 @@ struct StorageStatus {
   bool is_voting = false;
   // No segment has a gap, though pages may be damaged.
   bool is_serving_pages = false;
+  QuarantineStatus quarantine;
 };
 
 // One storage process: replicas of commit logs and of segments.
 class StorageNode final : private MessageReceiver, private HistoryGuard::Storage {
  public:
   StorageNode(const Topology& topology, NodeId self, StorageOptions options, EventLoop& loop,
-              Network& network, Disk& disk, Disk& cold_disk, KeyValueStore& store);
+              Network& network, Disk& disk, Disk& cold_disk, KeyValueStore& store,
+              DiskSnapshots& snapshots);
 
   // Fails if the WAL cannot be read. Recovery continues in the background.
   Result<void> start();
@@ -80,6 +83,12 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
     return segments_ && segments_->are_pages_trusted();
   }
 
+  // Returns the node's zone in the membership, if it is configured with another. The node then
+  // takes no part, because the configured zone would have three replicas of its groups.
+  [[nodiscard]] std::optional<std::uint8_t> find_conflicting_zone() const {
+    return conflicting_zone_;
+  }
+
   [[nodiscard]] StorageStatus get_status() const;
   [[nodiscard]] const Placement& get_placement() const { return context_.get_placement(); }
   [[nodiscard]] const HistoryGuard& get_history_guard() const {
@@ -89,8 +98,7 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
   // Returns nothing until the page store is open. See LogSummary for available.
   [[nodiscard]] std::optional<DiskSummary> get_disk_summary(const Snapshot& available) const;
   // R5: restarts the logs without the nodes that the last element of plan.list excludes. A node
-  // that
-  // holds entries which that discards erases them, and then needs a new process and this call
+  // that holds entries which that discards erases them, and then needs a new process and this call
   // again.
   Result<void> force_restart(const ForcedRestartPlan& plan);
 
@@ -102,7 +110,6 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
   [[nodiscard]] LogHistories get_log_histories(std::size_t chosen_epoch_count) const override;
   [[nodiscard]] LogHistories get_checkpointed_histories() const override;
   [[nodiscard]] bool has_lost_log() const override { return logs_.has_lost_log(); }
-  [[nodiscard]] bool has_segment_pages(SegmentId segment) const override;
   [[nodiscard]] const LogHistory* find_log_history(Slot slot) const override {
     const CommitLog* const log = logs_.find_entries(slot);
     return log == nullptr ? nullptr : &log->get_history();
@@ -115,10 +122,13 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
   }
   [[nodiscard]] bool has_active_log() const override;
   void handle_forced_restart() override;
+  void adopt_when_safe(const Membership& next, Task adopt) override;
   // Returns whether this node took part in the latest forced restart, and has yet to erase the page
   // versions that it has discarded.
   [[nodiscard]] bool needs_page_rollback() const;
   void start_page_rollback();
+  // Returns false if membership or an earlier one has set conflicting_zone_.
+  bool check_zone(const Membership& membership);
   void handle_membership_change();
   void start_segments();
   // Returns a lower bound of the last entry of each log that the page store reflects.
@@ -130,6 +140,9 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
   template <typename T>
   void dispatch(NodeId sender, T& message);
   void dispatch(NodeId sender, SyncRequest& request);
+  void dispatch(NodeId sender, DependencyReport& report);
+  void dispatch(NodeId sender, HealthRequest& request);
+  [[nodiscard]] DependencyReport create_dependency_report(bool requests_reply) const;
   // Records the times of request, and sets those of reply.
   void exchange_writer_time(NodeId writer, const SyncRequest& request, SyncReply& reply);
   [[nodiscard]] std::optional<WallTime> find_reference_time() const;
@@ -142,7 +155,9 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
   ClusterProgress progress_;
   LogStore logs_;
   PageDatabase database_;
+  ReplicaQuarantine quarantine_;
   FreeSpace free_space_ = FreeSpace::kAmple;
+  std::optional<std::uint8_t> conflicting_zone_;
   std::optional<PageRollback> rollback_;
   bool is_rolling_back_ = false;
   std::optional<OriginScanner> origin_scanner_;

@@ -36,6 +36,10 @@ WriteAheadLog::WriteAheadLog(EventLoop& loop, Disk& disk, std::size_t file_bytes
       file_bytes_(file_bytes),
       start_write_(loop, [this] { start_write(); }) {}
 
+bool WriteAheadLog::is_own_file(std::string_view name) {
+  return name.starts_with(kFilePrefix) || name == kGapMarkerName;
+}
+
 Result<void> WriteAheadLog::replay(RecordVisitor visit_records, GapVisitor visit_gap) {
   std::map<std::string, WalFileScan> scans;
   for (std::string& name : TRY(disk_.list_files())) {

@@ -22,6 +22,9 @@ class WriteAheadLog {
 
   WriteAheadLog(EventLoop& loop, Disk& disk, std::size_t file_bytes);
 
+  // Returns whether replay reads the file with that name.
+  [[nodiscard]] static bool is_own_file(std::string_view name);
+
   using RecordVisitor = absl::FunctionRef<Result<void>(std::string_view records)>;
   using GapVisitor = absl::FunctionRef<void()>;
 

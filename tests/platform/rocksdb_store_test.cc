@@ -165,7 +165,7 @@ class RocksDbStoreTest : public testing::Test {
   std::filesystem::path path_ = directory_.get_path() / "pages";
   EpollEventLoop loop_;
   KeyValueStore::MergeFunction merge_ = concatenate_values;
-  std::unique_ptr<KeyValueStore> store_;
+  std::unique_ptr<LocalKeyValueStore> store_;
 };
 
 TEST_F(RocksDbStoreTest, EagerMergeKeepsOlderValuesAndAcceptsLaterOnes) {
@@ -334,6 +334,26 @@ TEST_F(RocksDbStoreTest, DamagedBlocksLoseOnlyTheirKeysAndTheFileIsKeptUntilClea
   ASSERT_TRUE(is_success(clear_quarantine()));
   EXPECT_TRUE(open_store().value().empty());
   EXPECT_FALSE(std::filesystem::exists(path_ / "damaged"));
+}
+
+TEST_F(RocksDbStoreTest, SnapshotKeepsTheValuesAndTheLostKeysOfItsTime) {
+  const Entries entries = generate_entries(0, 1000);
+  ASSERT_TRUE(is_success(write_entries(entries)));
+  ASSERT_TRUE(is_success(flip_bit(find_file(".sst"), 500'000)));
+  const std::size_t lost_count = count_lost_entries(entries);
+  ASSERT_GT(lost_count, 0);
+
+  const std::filesystem::path snapshot_path = directory_.get_path() / "snapshot";
+  ASSERT_TRUE(is_success(await_completion<void>(loop_, [&](Completion<void> completion) {
+    store_->create_snapshot(snapshot_path, std::move(completion));
+  })));
+  ASSERT_TRUE(is_success(clear_quarantine()));
+  ASSERT_TRUE(is_success(erase_range("a", "z")));
+  store_ = nullptr;
+  std::filesystem::remove_all(std::exchange(path_, snapshot_path));
+
+  restart_store();
+  EXPECT_EQ(count_lost_entries(entries), lost_count);
 }
 
 TEST_F(RocksDbStoreTest, DamagedTableMetadataLosesNoKeySilently) {

@@ -12,7 +12,7 @@ import subprocess
 import time
 
 from harness import BugFound, Cluster, run_reproduction, start_cluster, wait_until
-from support.node_control import ROW_COUNT, get_row_count
+from support.node_control import ROW_COUNT, check_salvage
 
 OTHER_NODES = [f"storage-{number}" for number in range(2, 8)]
 
@@ -20,6 +20,19 @@ OTHER_NODES = [f"storage-{number}" for number in range(2, 8)]
 def start_all_nodes(cluster: Cluster) -> None:
     with contextlib.suppress(subprocess.TimeoutExpired):
         cluster.run_cli("cluster", "start", check=False, timeout=8)
+
+
+def check_quarantine_is_reported(cluster: Cluster) -> None:
+    if not wait_until(lambda: cluster.get_nodes()["storage-1"].get("quarantine"), 60):
+        raise BugFound("expected a quarantined snapshot on storage-1 within 60 s")
+    survivor = cluster.get_nodes()["storage-1"]
+    if (snapshot_count := survivor["metrics"]["quarantined_snapshots"]) != 1:
+        raise BugFound(f"expected quarantined_snapshots 1, got {snapshot_count}")
+    expected_path = f"quarantine/{survivor['quarantine'][0]}"
+    for command in ("status", "force-restart"):
+        output = cluster.run_cli("cluster", command, check=False).stdout
+        if expected_path not in output:
+            raise BugFound(f"expected {expected_path} in the output of {command}, got {output!r}")
 
 
 def reproduce_bug(options: argparse.Namespace) -> None:
@@ -41,19 +54,9 @@ def reproduce_bug(options: argparse.Namespace) -> None:
             shutil.rmtree(cluster.data_directory / name / ("" if options.control else "pages"))
         start_all_nodes(cluster)
         time.sleep(8)
-        if get_row_count(cluster) == ROW_COUNT:
-            return
-
-        cluster.run_cli("cluster", "stop")
-        for name in OTHER_NODES:
-            shutil.rmtree(cluster.data_directory / name)
-        start_all_nodes(cluster)
-        restart = cluster.run_cli("cluster", "force-restart", "--accept-data-loss", check=False)
-        if not wait_until(lambda: get_row_count(cluster) == ROW_COUNT, 10):
-            raise BugFound(
-                f"expected {ROW_COUNT} rows, actual {get_row_count(cluster)!r}; "
-                f"force-restart: {restart.stdout.splitlines()[-1]!r}"
-            )
+        if not options.control:
+            check_quarantine_is_reported(cluster)
+        check_salvage(cluster)
 
 
 run_reproduction(reproduce_bug)

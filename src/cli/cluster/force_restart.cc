@@ -15,6 +15,10 @@ namespace {
 constexpr Duration kCallTimeout = std::chrono::seconds(3);
 constexpr Duration kRestartTimeout = std::chrono::seconds(60);
 constexpr Duration kPollInterval = std::chrono::milliseconds(100);
+// An entry that arrives after the planning fails the restart midway, so the logs of a working
+// cluster must have been idle for this long.
+constexpr Duration kMinIdleDuration = std::chrono::seconds(1);
+constexpr int kMaxIdleCheckCount = 5;
 
 // A storage node that is not excluded.
 struct Participant {
@@ -109,7 +113,6 @@ Result<void> check_memberships(const std::vector<Participant>& participants) {
 Result<DiskSummaries> collect_disks(const std::vector<Participant>& participants) {
   TRY(check_memberships(participants));
   DiskSummaries disks;
-  bool is_blocked = false;
   for (const Participant& participant : participants) {
     const auto& [node, report] = participant;
     TRY(check_participant(participant, participants));
@@ -117,23 +120,58 @@ Result<DiskSummaries> collect_disks(const std::vector<Participant>& participants
       return make_restart_refusal(fmt::format("{} has not opened its page store", node.name));
     }
     if (report.membership.find_member(node.id) != nullptr) disks[node.id] = *report.disk;
-    is_blocked |= report.shows_loss || !report.awaited_nodes.empty();
   }
-  if (!is_blocked) return make_restart_refusal("none of the remaining nodes is waiting for one");
   return disks;
 }
 
-Result<ForcedRestartPlan> plan_restart(const ClusterConfig& config,
-                                       const std::vector<NodeConfig>& nodes) {
-  ControlRequest request{.describes_disk = true};
-  std::vector<Participant> participants = TRY(call_participants(config, nodes, request));
-  request.available_entries = find_available_entries(TRY(collect_disks(participants)));
-  participants = TRY(call_participants(config, nodes, request));
-  const DiskSummaries disks = TRY(collect_disks(participants));
-  if (find_available_entries(disks) != request.available_entries) {
-    return make_restart_refusal("the logs of the remaining nodes are still growing");
+bool is_blocked(const Participant& participant) {
+  return participant.report.shows_loss || !participant.report.awaited_nodes.empty();
+}
+
+std::string describe_quarantine(const std::vector<Participant>& participants) {
+  std::vector<std::string> snapshots;
+  for (const auto& [node, report] : participants) {
+    for (const std::string& name : report.quarantined_snapshots) {
+      snapshots.push_back(fmt::format("quarantine/{} on {}", name, node.name));
+    }
   }
-  return plan_forced_restart(participants.front().report.membership, disks, std::random_device()());
+  if (snapshots.empty()) return "";
+  return fmt::format(". A salvage can also start from these earlier data directories: {}",
+                     fmt::join(snapshots, ", "));
+}
+
+// participants have the nodes' latest descriptions of their disks.
+Result<ForcedRestartPlan> plan_when_idle(const ClusterConfig& config,
+                                         const std::vector<NodeConfig>& nodes,
+                                         std::vector<Participant> participants) {
+  for (int check_count = 0; check_count < kMaxIdleCheckCount; ++check_count) {
+    const Snapshot available = find_available_entries(TRY(collect_disks(participants)));
+    if (std::ranges::none_of(participants, is_blocked))
+      std::this_thread::sleep_for(kMinIdleDuration);
+    participants = TRY(
+        call_participants(config, nodes, {.describes_disk = true, .available_entries = available}));
+    const DiskSummaries disks = TRY(collect_disks(participants));
+    if (find_available_entries(disks) == available) {
+      return plan_forced_restart(participants.front().report.membership, disks,
+                                 std::random_device()());
+    }
+  }
+  return make_restart_refusal(
+      "the logs of the remaining nodes are still growing. Stop the writers or their clients");
+}
+
+Result<ForcedRestartPlan> plan_restart(const ClusterConfig& config,
+                                       const std::vector<NodeConfig>& nodes,
+                                       const ForceRestartOptions& options) {
+  const std::vector<Participant> participants =
+      TRY(call_participants(config, nodes, {.describes_disk = true}));
+  if (!options.excluded_names.empty() && std::ranges::none_of(participants, is_blocked)) {
+    return make_restart_refusal(
+        "none of the remaining nodes is waiting for one. To declare a rollback, omit --without");
+  }
+  Result<ForcedRestartPlan> plan = plan_when_idle(config, nodes, participants);
+  if (!plan) plan.error()->message += describe_quarantine(participants);
+  return plan;
 }
 
 // Reads the pages that restart would roll back, because an erased entry cannot be brought back.
@@ -210,7 +248,7 @@ Result<void> wait_for_markers(const ClusterConfig& config, const std::vector<Nod
 
 Result<void> force_restart(const ClusterConfig& config, const ForceRestartOptions& options) {
   const std::vector<NodeConfig> nodes = TRY(select_participants(config, options));
-  const ForcedRestartPlan plan = TRY(plan_restart(config, nodes));
+  const ForcedRestartPlan plan = TRY(plan_restart(config, nodes, options));
   if (const ForcedRestart& restart = plan.list.restarts.back();
       restart.discards_any_entry(plan.held_positions)) {
     for (const NodeConfig& node : nodes) {

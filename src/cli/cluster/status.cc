@@ -34,6 +34,7 @@ NodeStatus create_node_status(const ClusterConfig& config, const NodeConfig& nod
     if (report->is_fenced) status.state = NodeState::kFenced;
     status.metrics = report->metrics;
     status.shows_loss = report->shows_loss;
+    status.quarantined_snapshots = report->quarantined_snapshots;
     for (const NodeId awaited : report->awaited_nodes) {
       status.awaited_names.push_back(report->membership.find_member(awaited)->info.name);
     }
@@ -113,6 +114,7 @@ Json convert_node_status(const NodeStatus& status, const Membership& membership)
     json["replicas"] = membership.count_groups(status.node.id);
     json["draining"] = is_draining(membership, status.node.id);
     json["restart_waits_for"] = status.awaited_names;
+    json["quarantine"] = status.quarantined_snapshots;
   }
   json["detail"] = status.detail;
   json["metrics"] = Json::object();
@@ -274,6 +276,13 @@ std::string format_status_table(const ClusterStatus& status) {
   }
   for (const auto& [nodes, count] : count_moves(status.membership)) {
     text += fmt::format("{} replicas moving from {} to {}\n", count, nodes.first, nodes.second);
+  }
+  for (const NodeStatus& entry : status.nodes) {
+    for (const std::string& name : entry.quarantined_snapshots) {
+      text += fmt::format(
+          "{} keeps replicas that have moved away in quarantine/{}, until the cluster is healthy\n",
+          entry.node.name, name);
+    }
   }
   if (const std::set<std::string> names = get_awaited_names(status); !names.empty()) {
     text += fmt::format(

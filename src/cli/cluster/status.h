@@ -24,6 +24,7 @@ struct NodeStatus {
   std::vector<std::string> awaited_names;
   // See NodeReport.
   bool shows_loss = false;
+  std::vector<std::string> quarantined_snapshots;
   std::vector<KnownNode> known_nodes;
   // Empty for a storage node.
   std::string dsn;

@@ -2,6 +2,7 @@
 import contextlib
 import fcntl
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -69,11 +70,21 @@ def replace_survivor(cluster: Cluster, *spare_names: str) -> None:
     time.sleep(8)
 
 
+def restore_quarantined_directory(cluster: Cluster, name: str) -> None:
+    """Replaces the directory of a stopped node by its earliest snapshot, if it has one."""
+    directory = cluster.data_directory / name
+    if snapshots := sorted(directory.glob("quarantine/membership-*"), key=os.path.getmtime):
+        kept_directory = directory.rename(cluster.data_directory.parent / f"{name}.kept")
+        shutil.copytree(kept_directory / snapshots[0].relative_to(directory), directory)
+
+
 def check_salvage(cluster: Cluster, *other_survivors: str) -> None:
     """Salvages from storage-1 and other_survivors, as in "Survivors that had been replaced"."""
     cluster.run_cli("cluster", "stop")
-    for directory in cluster.data_directory.glob("storage-*"):
-        if directory.name not in ("storage-1", *other_survivors):
+    for directory in list(cluster.data_directory.glob("storage-*")):
+        if directory.name in ("storage-1", *other_survivors):
+            restore_quarantined_directory(cluster, directory.name)
+        else:
             shutil.rmtree(directory)
     with contextlib.suppress(subprocess.TimeoutExpired):
         cluster.run_cli("cluster", "start", check=False, timeout=10)

@@ -35,7 +35,8 @@ Result<void> execute_restart(SimulatedCluster& cluster, const std::vector<NodeId
 Result<ForcedRestartPlan> plan_restart(SimulatedCluster& cluster,
                                        const std::vector<NodeId>& participants) {
   const Snapshot available = find_available_entries(collect_disks(cluster, participants, {}));
-  return plan_forced_restart(cluster.get_placement().get_membership(),
+  const StorageNode& first = cluster.find_storage(participants.front())->storage_node;
+  return plan_forced_restart(first.get_placement().get_membership(),
                              collect_disks(cluster, participants, available),
                              cluster.find_process(participants.front())->loop.generate_random());
 }

@@ -3,6 +3,7 @@
 #include "runtime/fiber.h"
 #include "storage/storage_node.h"
 #include "tests/simulation/runtime/simulated_disk.h"
+#include "tests/simulation/runtime/simulated_disk_snapshots.h"
 #include "tests/simulation/runtime/simulated_key_value_store.h"
 #include "tests/simulation/runtime/simulated_network.h"
 #include "txn/engine.h"
@@ -26,7 +27,8 @@ struct StorageProcess final : Process {
         disk(scheduler, loop, device),
         cold_disk(scheduler, loop, device, &DeviceImage::cold_log_files),
         store(scheduler, loop, device),
-        storage_node(topology, node, options, loop, endpoint, disk, cold_disk, store) {
+        snapshots(scheduler, loop, device),
+        storage_node(topology, node, options, loop, endpoint, disk, cold_disk, store, snapshots) {
     poll_free_space(device);
   }
 
@@ -38,6 +40,7 @@ struct StorageProcess final : Process {
   SimulatedDisk disk;
   SimulatedDisk cold_disk;
   SimulatedKeyValueStore store;
+  SimulatedDiskSnapshots snapshots;
   StorageNode storage_node;
 };
 

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <memory>
 #include <set>
 #include <string>
 #include <vector>
@@ -34,6 +35,8 @@ struct DeviceImage {
   std::vector<KeyInterval> lost_keys;
   // Keys that may lack values, of which the store reports nothing.
   std::set<std::string> omitted_keys;
+  // See DiskSnapshots.
+  std::map<std::string, std::shared_ptr<const DeviceImage>> snapshots;
 };
 
 // The values of a key are in different files, so some may survive.

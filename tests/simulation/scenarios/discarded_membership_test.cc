@@ -1,12 +1,18 @@
-// Disks that hold a membership in which the replicas have moved, beside disks from before (E6).
+// Disks that hold a membership in which the replicas have moved, beside disks from before (E6,
+// E7).
 
+#include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "tests/simulation/cluster/forced_restart.h"
 #include "tests/simulation/scenarios/log_scenario.h"
 #include "tests/simulation/scenarios/membership_scenario.h"
 
 namespace quorate::simulation {
 namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
 
 // Nodes 6 to 11 replace nodes 0 to 5.
 class MovedReplicasTest : public LogScenario {
@@ -184,51 +190,82 @@ class LostPagesTest : public MovedReplicasTest {
     restart(select_storage({1, 2, 3, 4, 5}));
   }
 
-  MembershipVersion get_version_after_restart() {
-    restart({survivor_});
+  std::vector<std::string> get_snapshots_after_restart() {
+    restart({survivor_, kWriterA});
     run_for(20s);
-    return get_placement(survivor_).get_version();
+    EXPECT_EQ(get_placement(survivor_).get_membership().count_groups(survivor_), 0);
+    return get_storage_status(survivor_).quarantine.snapshot_names;
+  }
+
+  void expect_salvage_from_snapshot() {
+    const DeviceImage snapshot =
+        *get_cluster().get_device(survivor_).image.snapshots.at("membership-1");
+    crash(get_cluster().get_all_nodes());
+    wipe(get_cluster().get_storage_nodes());
+    run_for(100ms);
+    restore_images({{survivor_, snapshot}});
+    restart(old_nodes_);
+    run_for(2s);
+    ASSERT_EQ(force_restart(get_cluster(), old_nodes_), "");
+    restart({kWriterA});
+    wait_until_ready(old_nodes_);
+    wait_until_ready({kWriterA});
+    EXPECT_EQ(read_number(kWriterA, kX), 1);
   }
 
   const NodeId survivor_ = old_nodes_.front();
 };
 
-TEST_F(LostPagesTest, NodesWithoutPagesReleaseNoReplica) {
+TEST_F(LostPagesTest, LastPagesAreSalvagedFromTheQuarantine) {
   restart_without_pages(added_nodes_);
-  EXPECT_EQ(get_version_after_restart(), kInitialMembershipVersion);
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    ASSERT_THAT(get_snapshots_after_restart(), ElementsAre("membership-1"));
+  }
+  expect_salvage_from_snapshot();
 }
 
-TEST_F(LostPagesTest, OneReplicaWithPagesReleasesTheReplica) {
+TEST_F(LostPagesTest, QuarantineLastsUntilFourReplicasHaveRecovered) {
   restart_without_pages(select_storage({6, 7, 8}));
-  crash(select_storage({9, 10}));
-  EXPECT_GT(get_version_after_restart(), kInitialMembershipVersion);
-}
-
-TEST_F(LostPagesTest, RelayedReportOfPagesExpires) {
-  restart_without_pages(select_storage({7, 8, 9, 10, 11}));
-  crash(select_storage({6, 9, 10, 11}));
-  run_for(100ms);
-  // Node 6 reports its pages, but is not a third holder.
-  get_cluster().get_device(get_storage_id(6)).image.files.clear();
-  crash(select_storage({1, 2, 3, 4, 5, 7, 8}));
-  run_for(100ms);
-  restart(select_storage({0, 6, 7, 8}));
-  run_for(5s);
-  crash(select_storage({6}));
-  run_for(3s);
-  restart(select_storage({9, 10, 11}));
+  const RuleId no_copies = drop<CopyPagesReply>(kAnyNode, kAnyNode);
+  EXPECT_THAT(get_snapshots_after_restart(), ElementsAre("membership-1"));
+  remove_rule(no_copies);
   run_for(10s);
-  EXPECT_EQ(get_placement(survivor_).get_version(), kInitialMembershipVersion);
+  EXPECT_THAT(get_storage_status(survivor_).quarantine.snapshot_names, IsEmpty());
+  EXPECT_THAT(get_cluster().get_device(survivor_).image.snapshots, IsEmpty());
 }
 
-// kOldNode stops while it is retired (M8), and misses its release.
+TEST_F(LostPagesTest, QuarantineLastsUntilAWriterRuns) {
+  restart_without_pages({});
+  restart({survivor_});
+  run_for(20s);
+  EXPECT_THAT(get_storage_status(survivor_).quarantine.snapshot_names, ElementsAre("membership-1"));
+  EXPECT_THAT(get_snapshots_after_restart(), IsEmpty());
+}
+
+TEST_F(LostPagesTest, NodeWithoutSpaceForASnapshotKeepsItsMembership) {
+  restart_without_pages(added_nodes_);
+  const std::vector<RuleId> isolation = isolate({survivor_});
+  restart({survivor_});
+  run_for(1s);
+  get_device_conditions(survivor_).is_full = true;
+  remove_rules(isolation);
+  run_for(5s);
+  EXPECT_EQ(get_placement(survivor_).get_version(), kInitialMembershipVersion);
+  EXPECT_EQ(get_storage_status(survivor_).quarantine.error, "no space left");
+
+  get_device_conditions(survivor_).is_full = false;
+  run_for(5s);
+  EXPECT_GT(get_placement(survivor_).get_version(), kInitialMembershipVersion);
+  expect_salvage_from_snapshot();
+}
+
+// kOldNode is retired (M8), and then released.
 class RetiredSurvivorTest : public MembershipScenario {
  protected:
   // The final checks cannot hold after every replica has lost its pages.
   void TearDown() override {}
 
-  // Returns whether kOldNode adopts its release after lost_nodes have lost their page stores.
-  bool is_released_after_loss(const Nodes& lost_nodes) {
+  void retire_old_node() {
     commit(kWriterA, plan_increment({kX, kY}));
     run_for(20s);
     add_learner(kOldNode, kNewNode);
@@ -238,32 +275,68 @@ class RetiredSurvivorTest : public MembershipScenario {
     publish();
     commit(kWriterA, plan_increment({kX, kY}));
     run_for(20s);
-    crash({kOldNode});
+  }
+
+  void publish_release() {
     release_retired_nodes();
     publish();
-    run_for(1s);
-    crash(get_cluster().get_all_nodes());
+    run_for(3s);
+  }
+
+  // Restarts every storage node except kOldNode.
+  void lose_pages(const Nodes& lost_nodes) {
+    crash(get_other_storage({kOldNode}));
     run_for(100ms);
     for (const NodeId node : lost_nodes) {
       get_cluster().get_device(node).image.store_entries.clear();
     }
-    restart(get_cluster().get_storage_nodes());
-    run_for(5s);
+    restart(get_other_storage({kOldNode}));
+  }
+
+  std::size_t count_snapshots_after_release() {
+    run_for(10s);
     const StorageNode& survivor = get_cluster().find_storage(kOldNode)->storage_node;
-    return survivor.get_placement().get_membership().count_groups(kOldNode) == 0;
+    EXPECT_EQ(survivor.get_placement().get_membership().count_groups(kOldNode), 0);
+    return survivor.get_status().quarantine.snapshot_names.size();
+  }
+
+  std::size_t count_snapshots_after_loss(const Nodes& lost_nodes) {
+    retire_old_node();
+    crash({kOldNode});
+    publish_release();
+    lose_pages(lost_nodes);
+    restart({kOldNode});
+    return count_snapshots_after_release();
   }
 };
 
-TEST_F(RetiredSurvivorTest, NodesWithoutPagesDoNotReleaseIt) {
+TEST_F(RetiredSurvivorTest, QuarantinesTheLastPages) {
   get_cluster().set_observing(false);
-  EXPECT_FALSE(is_released_after_loss(select_storage({1, 2, 3, 4, 5, 6})));
+  EXPECT_EQ(count_snapshots_after_loss(get_other_storage({kOldNode})), 1);
 }
 
-TEST_F(RetiredSurvivorTest, ThreeReplicasWithPagesReleaseIt) {
-  EXPECT_TRUE(is_released_after_loss(select_storage({1, 2, 6})));
-  restart({kWriterA});
-  wait_until_ready({kWriterA});
+TEST_F(RetiredSurvivorTest, ThreeReplicasWithPagesEndTheQuarantine) {
+  EXPECT_EQ(count_snapshots_after_loss(select_storage({1, 2, 6})), 0);
   EXPECT_EQ(read_number(kWriterA, kX), 2);
+}
+
+TEST_F(RetiredSurvivorTest, ProofOfHealthExpiresDuringAPause) {
+  get_cluster().set_observing(false);
+  retire_old_node();
+  // The node receives the replies only after the pause.
+  wait_for_message<HealthRequest>({kOldNode});
+  set_paused(kOldNode, true);
+  publish_release();
+  lose_pages(get_other_storage({kOldNode}));
+  set_paused(kOldNode, false);
+  EXPECT_EQ(count_snapshots_after_release(), 1);
+}
+
+TEST_F(RetiredSurvivorTest, OrdinaryReleaseNeedsNoSpace) {
+  retire_old_node();
+  get_device_conditions(kOldNode).is_full = true;
+  publish_release();
+  EXPECT_EQ(count_snapshots_after_release(), 0);
 }
 
 // While nodes 0 and 3 are down, node 6 replaces each in a third of the groups. Three other disks

@@ -94,33 +94,70 @@ TEST_F(ExcessLossTest, OneCheckpointAheadOfEveryWalPreventsTheRestart) {
   EXPECT_EQ(read_number(kWriterB, kX), 4);
 }
 
+// Nodes 0 to 5 hold log 0. Only the WALs of the others hold the entry that depends on the lost one.
 class StaggeredCopiesTest : public ExcessLossTest {
  protected:
   void adjust_options(ClusterOptions& options) override { options.storage_node_count = 9; }
+
+  void restore_staggered_copies() {
+    DeviceImages images = commit_after_copying_disks(1);
+    commit(kWriterB, plan_increment({kX}));
+    run_for(100ms);
+    crash(get_cluster().get_all_nodes());
+    run_for(100ms);
+    for (const NodeId node : witnesses_) {
+      images.at(node).files = get_cluster().get_device(node).image.files;
+    }
+    restore_images(images);
+  }
+
+  void expect_refusal_with_late_witnesses() {
+    restart(get_other_storage(witnesses_));
+    run_for(3s);
+    EXPECT_EQ(get_obstacles(get_storage_id(0)).missing_nodes.count(), witnesses_.size());
+    restart(witnesses_);
+    restart({kWriterB});
+    run_for(2s);
+    expect_refusal();
+    for (const NodeId node : get_other_storage(witnesses_)) {
+      EXPECT_THAT(witnesses_, testing::Contains(
+                                  get_obstacles(node).lost_entry.value_or(AppliedEntry()).witness));
+    }
+  }
+
+  const Nodes witnesses_ = select_storage({6, 7, 8});
 };
 
-// Nodes 0 to 5 hold log 0. Only the WALs of the others hold the entry that depends on the lost one.
 TEST_F(StaggeredCopiesTest, DependencyInAnotherLogPreventsTheRestart) {
-  const Nodes witnesses = select_storage({6, 7, 8});
-  DeviceImages images = commit_after_copying_disks(1);
-  commit(kWriterB, plan_increment({kX}));
-  run_for(100ms);
-  crash(get_cluster().get_all_nodes());
-  for (const NodeId node : witnesses) {
-    images.at(node).files = get_cluster().get_device(node).image.files;
+  restore_staggered_copies();
+  expect_refusal_with_late_witnesses();
+}
+
+TEST_F(StaggeredCopiesTest, ReplicasOfAnEarlierEpochHeedTheDependency) {
+  const DeviceImages earliest_images = save_images(select_storage({0, 1, 2, 3}));
+  restart({kWriterA});
+  wait_until_ready({kWriterA});
+  restore_staggered_copies();
+  restore_images(earliest_images);
+  expect_refusal_with_late_witnesses();
+}
+
+// Nodes 0 to 5 include exactly three replicas of each log that the witnesses hold.
+TEST_F(StaggeredCopiesTest, ThreeActiveReplicasReportForTheirLog) {
+  const Placement& placement = get_cluster().get_placement();
+  DependencyTracker tracker(0);
+  DependencyReport report;
+  for (const NodeId node : select_storage({0, 1, 2, 3, 4, 5})) {
+    tracker.record_report(node, report);
   }
-  restore_images(images);
-  const RuleId held_replies = hold<RestartReply>(kAnyNode, kAnyNode);
-  restart(get_storage());
-  run_for(200ms);
-  remove_rule(held_replies);
-  restart({kWriterB});
-  run_for(2s);
-  expect_refusal();
-  for (const NodeId node : get_other_storage(witnesses)) {
-    EXPECT_THAT(witnesses,
-                testing::Contains(get_obstacles(node).lost_entry.value_or(AppliedEntry()).witness));
+  EXPECT_EQ(tracker.get_missing_nodes(placement).count(), witnesses_.size());
+  report.is_active.fill(true);
+  for (const NodeId node : select_storage({0, 1, 2, 3, 4})) {
+    tracker.record_report(node, report);
   }
+  EXPECT_EQ(tracker.get_missing_nodes(placement).count(), witnesses_.size());
+  tracker.record_report(get_storage_id(5), report);
+  EXPECT_TRUE(tracker.get_missing_nodes(placement).none());
 }
 
 class DamagedWitnessTest : public ExcessLossTest {

@@ -124,6 +124,18 @@ TEST_P(RestartedHistoryTest, RunningClusterReportsTheLoss) {
   EXPECT_THAT(get_halt_description(get_storage_id(0)), HasSubstr("which node5 has applied"));
 }
 
+TEST_P(RestartedHistoryTest, DeclaredRollbackFencesOnlyTheForeignDisk) {
+  ASSERT_EQ(force_restart(get_cluster(), get_cluster().get_storage_nodes()), "");
+  restart({kWriterA});
+  wait_until_ready({kWriterA});
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    start_count == 0 ? start_foreign_node() : restart({kForeignNode});
+    run_for(1s);
+    EXPECT_THAT(get_halt_description(kForeignNode), HasSubstr("fenced"));
+    EXPECT_EQ(read_number(kWriterA, kX), 1 + std::get<1>(GetParam()));
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Lengths, RestartedHistoryTest,
                          testing::Combine(testing::Values(1, 4), testing::Values(2, 5, 40)));
 

@@ -6,7 +6,7 @@ namespace {
 // Returns evidence that satisfies E6 at the node of guard, which a scripted version may need
 // before any node holds it.
 MembershipEvidence create_evidence(const HistoryGuard& guard, const Nodes& storage_nodes) {
-  MembershipEvidence evidence{.holders = storage_nodes, .reported_segments = {0, 1}};
+  MembershipEvidence evidence{.holders = storage_nodes};
   const auto add_epoch = [&](Slot slot, const LogHistory& history) {
     const EpochRange last = history.get_last_chosen_epoch();
     evidence.epochs.push_back({slot, last.epoch, last.id});

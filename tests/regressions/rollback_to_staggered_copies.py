@@ -3,11 +3,8 @@
 Of nine nodes, storage-1 to storage-6 hold log 0 and are copied first. Writer 1 then inserts an
 invoice, and writer 2 a payment for it. Then storage-7 to storage-9 are copied. After the rollback,
 log 1 has an entry whose dependency in log 0 is missing, and a new marker takes that index if
-log 0 restarts before the last three nodes run.
-The control copies all nodes after the commits.
-
-A checkpoint between the copies exposes the loss.
-Depends on timing.
+log 0 restarts before the last three nodes run. The cluster must report the loss instead, and be
+consistent after a forced restart. --control copies all nodes after the commits.
 """
 import argparse
 import shutil
@@ -28,6 +25,14 @@ def copy_directories(cluster: Cluster, names: list[str]) -> None:
     for name in names:
         shutil.copytree(cluster.data_directory / name, cluster.data_directory.parent / name)
     cluster.signal_nodes(signal.SIGCONT, *names)
+
+
+def is_writer_up(cluster: Cluster) -> bool:
+    return cluster.get_nodes()["writer-1"]["state"] == "up"
+
+
+def reports_loss(cluster: Cluster) -> bool:
+    return any("commits are lost" in node["detail"] for node in cluster.get_nodes().values())
 
 
 def reproduce_bug(options: argparse.Namespace) -> None:
@@ -63,9 +68,11 @@ def reproduce_bug(options: argparse.Namespace) -> None:
                 processes.append(subprocess.Popen(
                     commands[name], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
                 ))
-            if not wait_until(lambda: cluster.get_nodes()["writer-1"]["state"] == "up", 15):
-                print(cluster.run_cli("cluster", "status", check=False).stdout)
-                return
+            if not wait_until(lambda: is_writer_up(cluster) or reports_loss(cluster), 60):
+                raise BugFound("expected a start or a reported loss within 60 s")
+            if not wait_until(lambda: is_writer_up(cluster), 3):
+                cluster.run_cli("cluster", "force-restart", "--accept-data-loss")
+                wait_until(lambda: is_writer_up(cluster), 60)
             with cluster.open_connection() as connection:
                 invoices = connection.execute("TABLE invoices").fetchall()
                 payments = connection.execute("TABLE payments").fetchall()
@@ -75,7 +82,7 @@ def reproduce_bug(options: argparse.Namespace) -> None:
                 process.wait()
         if not set(payments) <= set(invoices):
             raise BugFound(
-                f"expected a refused start or no payment without its invoice, got invoices"
+                f"expected no payment without its invoice, got invoices"
                 f" {invoices} and payments {payments}"
             )
 

@@ -4,8 +4,6 @@ storage-1 dies before any move, and storage-7 replaces it. storage-2 dies while 
 retired (M8). storage-4 to storage-9 later lose their disks, and `cluster start` runs. Only
 storage-1 has every segment, and the salvage from it must return its rows. --control kills
 storage-2 after the move instead.
-
-Depends on timing.
 """
 import argparse
 import contextlib

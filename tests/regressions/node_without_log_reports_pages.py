@@ -3,8 +3,6 @@
 Of nine nodes, storage-1 and storage-8 die together and are replaced. They hold every segment. The
 others later lose pages/. storage-9, which does not hold log 0, starts 7 s before the rest. The
 salvage from the two survivors must return their rows. --control deletes the whole directories.
-
-Depends on timing.
 """
 import argparse
 import shutil

@@ -1,0 +1,27 @@
+#include "storage/dependency_tracker.h"
+
+namespace quorate {
+
+void DependencyTracker::record_report(NodeId sender, const DependencyReport& report) {
+  reporting_nodes_.set(get_node_index(sender));
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    if (report.is_active.at(slot)) active_nodes_.at(slot).set(get_node_index(sender));
+  }
+  const LogIndex index = report.dependencies[dependency_.slot];
+  if (index > dependency_.position.index)
+    dependency_ = {sender, dependency_.slot, {.index = index}};
+}
+
+NodeSet DependencyTracker::get_missing_nodes(const Placement& placement) const {
+  NodeSet required_nodes;
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    NodeSet replicas;
+    for (const NodeId node : placement.get_log_replicas(slot)) {
+      replicas.set(get_node_index(node));
+    }
+    if ((replicas & active_nodes_.at(slot)).count() < kMinIntactCount) required_nodes |= replicas;
+  }
+  return required_nodes & ~reporting_nodes_;
+}
+
+}  // namespace quorate
