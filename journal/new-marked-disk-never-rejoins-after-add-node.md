@@ -18,8 +18,16 @@ other's messages.
 
 ## Fix
 
-Open. No fix was attempted, for lack of time.
+Rule M9: a marked disk stays without a membership until four replicas of log 0 have shown that they have none. In an existing
+volume it so adopts a peer's, like an unmarked disk.
+
+Replacing the derived membership later was rejected without code. A [writer](new-writer-adopts-membership-of-marked-disk.md) or an empty node
+could have adopted it by then.
+
+## Cost
+
+A new volume starts one tick later.
 
 ## Test
 
-`tests/known_issues/marked_disk_never_rejoins_after_add_node.py`, an expected failure.
+`tests/regressions/marked_disk_never_rejoins_after_add_node.py` and `RestartTest.MarkedDisksRejoinAlthoughTheirClusterFileHasAnotherNode`.

@@ -1,4 +1,4 @@
-# A retired node does not adopt its release through a writer (open)
+# A retired node does not adopt its release through a writer
 
 ## Found by
 
@@ -14,8 +14,8 @@ That of [the stale node](new-stale-node-behind-writer-never-rejoins.md). It affe
 
 ## Fix
 
-None was attempted. The rule is kept, because without it that node can erase the last pages.
+The [quarantine](replica-quarantine.md) has replaced the reports of pages, so a retired node needs no evidence.
 
 ## Test
 
-`tests/known_issues/retired_node_behind_writer_never_rejoins.py` is expected to fail. Many runs miss the required sequence, and are skipped.
+`tests/regressions/retired_node_behind_writer_never_rejoins.py` and `RetiredSurvivorTest.AdoptsItsReleaseThroughAWriter`.

@@ -1,4 +1,4 @@
-# A node that missed a move does not rejoin through a writer (open)
+# A node that missed a move does not rejoin through a writer
 
 ## Found by
 
@@ -16,8 +16,14 @@ released groups share at most one node with them.
 
 ## Fix
 
-None was attempted. The writer would also have to ask the replicas of the released groups.
+The request names the nodes whose evidence is missing, and its receiver asks three of them. Asking every storage node was
+rejected without code, because each receiver would do so every 100 ms.
+
+## Still open
+
+From reading the code, not reproduced: if only four replicas of a released group run, and two of them have missed a move too, the
+node has [too few holders](new-stale-nodes-wait-for-each-other.md).
 
 ## Test
 
-`tests/known_issues/stale_node_behind_writer_never_rejoins.py` is expected to fail.
+`tests/regressions/stale_node_behind_writer_never_rejoins.py` and `DisjointGroupsTest`.

@@ -16,8 +16,8 @@ marked node's.
 
 ## Fix
 
-Open. No fix was attempted, for lack of time.
+That of the marked disk, which no longer derives a membership.
 
 ## Test
 
-`tests/known_issues/writer_adopts_membership_of_marked_disk.py`, an expected failure.
+`tests/regressions/writer_adopts_membership_of_marked_disk.py`

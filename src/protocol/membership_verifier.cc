@@ -132,8 +132,9 @@ bool MembershipVerifier::is_reported_intact(std::size_t group_index,
   return is_recent(report_time) && assignment != assignments.end() && assignment->second == replica;
 }
 
-bool MembershipVerifier::has_enough_holders(const Membership& next,
-                                            const Evidence& evidence) const {
+std::vector<NodeId> MembershipVerifier::list_missing_holders(MembershipId id,
+                                                             const Membership& next) const {
+  const Evidence& evidence = get_evidence(id);
   const NodeId self = context_.get_self();
   // The empty nodes of a salvage must not stay at the version of the survivor that they heard
   // first.
@@ -162,7 +163,15 @@ bool MembershipVerifier::has_enough_holders(const Membership& next,
     }
     return holder_count >= (loses_replica || gains_replica ? min_holder_count : 1);
   };
-  return std::ranges::equal(context_.get_placement().get_membership().groups, next.groups, is_held);
+  const std::vector<ReplicaGroup>& groups = context_.get_placement().get_membership().groups;
+  std::set<NodeId> nodes;
+  for (std::size_t index = 0; index < std::min(groups.size(), next.groups.size()); ++index) {
+    if (is_held(groups[index], next.groups[index])) continue;
+    for (const Assignment& replica : next.groups[index].replicas) {
+      if (!evidence.holders.contains(replica.node)) nodes.insert(replica.node);
+    }
+  }
+  return {nodes.begin(), nodes.end()};
 }
 
 bool MembershipVerifier::is_source_ahead(const MembershipNotice& notice, Slot slot) const {
@@ -183,12 +192,14 @@ bool MembershipVerifier::is_confirmed(MembershipId id, const MembershipNotice& n
            (id.version == kInitialMembershipVersion ||
             std::ranges::includes(evidence.epochs, get_last_epochs()));
   }
+  if (current.groups.size() != notice.membership.groups.size()) return false;
   const bool releases_replicas =
       !std::ranges::equal(current.groups, notice.membership.groups, retains_replicas) &&
       !is_direct_promotion(current, notice.membership);
   // A storage node knows its applied entries only once its page store has started.
   const LogHistories applied = context_.get_history_guard().get_received_histories();
-  if (releases_replicas && (applied.empty() || !has_enough_holders(notice.membership, evidence))) {
+  if (releases_replicas &&
+      (applied.empty() || !list_missing_holders(id, notice.membership).empty())) {
     return false;
   }
   // An epoch can be chosen after the commit of the next version, by replicas that do not know of

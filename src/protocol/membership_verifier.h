@@ -28,6 +28,11 @@ class MembershipVerifier {
   // Records the replicas that sender has on an intact disk, at any version of the membership.
   void record_peer_replicas(NodeId sender, const MembershipNotice& notice);
 
+  // Returns the replicas that are not known as holders, of each group of next that needs more
+  // holders. next has id.
+  [[nodiscard]] std::vector<NodeId> list_missing_holders(MembershipId id,
+                                                         const Membership& next) const;
+
   // Returns whether the recorded evidence suffices for notice, whose membership has id.
   [[nodiscard]] bool is_confirmed(MembershipId id, const MembershipNotice& notice) const;
 
@@ -49,7 +54,6 @@ class MembershipVerifier {
   [[nodiscard]] bool is_reported_intact(std::size_t group_index, const Assignment& replica) const;
   // Returns whether this node is a storage node with a non-empty and intact disk.
   [[nodiscard]] bool is_holder() const;
-  [[nodiscard]] bool has_enough_holders(const Membership& next, const Evidence& evidence) const;
   [[nodiscard]] bool is_recent(MonotonicTime report_time) const;
   // Returns whether the source of notice has applied a later epoch than this node's replica of the
   // log holds, so that E4 cannot compare them.

@@ -462,6 +462,8 @@ struct MembershipEvidence {
 // M1, E6. Asks for a MembershipNotice whose evidence covers epochs.
 struct MembershipRequest {
   std::vector<LogEpoch> epochs;
+  // The sender awaits evidence that some of these nodes are holders, and may not reach them.
+  std::vector<NodeId> missing_holders;
 };
 
 // M1

@@ -59,6 +59,7 @@ void NodeContext::adopt_membership(Membership membership) {
   spdlog::info("adopted membership version {}", membership.version);
   placement_ = Placement(std::move(membership));
   next_notice_ticks_ = {};
+  missing_holders_.clear();
   on_membership_change_();
 }
 
@@ -195,9 +196,11 @@ std::optional<Message> NodeContext::decode_packet(NodeId sender, std::string_vie
   if (!packet) {
     spdlog::error("invalid message from node {}: {}", get_node_index(sender),
                   packet.error()->message);
-  } else if (!history_guard_.admit_packet(sender, *packet)) {
     return std::nullopt;
-  } else if (auto* const notice = std::get_if<MembershipNotice>(&packet->message)) {
+  }
+  nodes_without_membership_[get_node_index(sender)] = packet->membership.version == 0;
+  if (!history_guard_.admit_packet(sender, *packet)) return std::nullopt;
+  if (const auto* const notice = std::get_if<MembershipNotice>(&packet->message)) {
     handle_notice(sender, packet->membership, *notice);
   } else if (const auto* const request = std::get_if<MembershipRequest>(&packet->message)) {
     handle_request(sender, packet->membership, *request);
@@ -217,6 +220,7 @@ void NodeContext::handle_notice(NodeId sender, MembershipId membership,
   verifier_.record_evidence(membership, notice.evidence);
   if (is_later && !verifier_.is_confirmed(membership, notice)) {
     PROBE("membership.deferred_adoption");
+    missing_holders_ = verifier_.list_missing_holders(membership, notice.membership);
     handle_other_membership(sender, membership);
     query_peer_replicas();
     return;
@@ -250,6 +254,12 @@ void NodeContext::handle_request(NodeId sender, MembershipId membership,
                              : request.epochs[loop_.generate_random() % request.epochs.size()].slot;
   const ReplicaSet& replicas = placement_.get_log_replicas(group_index % kSlotCount);
   send(replicas.at(loop_.generate_random() % kReplicaCount), request);
+  const std::vector<NodeId>& holders = request.missing_holders;
+  const std::size_t first_index = holders.empty() ? 0 : loop_.generate_random() % holders.size();
+  for (std::size_t offset = 0; offset < std::min(holders.size(), kMinIntactCount); ++offset) {
+    const NodeId holder = holders[(first_index + offset) % holders.size()];
+    if (holder != sender && is_storage_node(holder)) send(holder, MembershipRequest());
+  }
 }
 
 void NodeContext::handle_other_membership(NodeId sender, MembershipId membership) {
@@ -261,12 +271,12 @@ void NodeContext::handle_other_membership(NodeId sender, MembershipId membership
   } else if (membership.version > placement_.get_version()) {
     // This node may know none of the members, so it sends them nothing else.
     next_tick = tick_count_ + kTicksPerHeartbeat;
-    send(sender, MembershipRequest{verifier_.get_last_epochs()});
+    send(sender, MembershipRequest{verifier_.get_last_epochs(), missing_holders_});
   } else {
     next_tick = tick_count_ + kErrorIntervalTicks;
     spdlog::error(
         "node {} has another membership at version {}: the volume was created from differing "
-        "cluster files, or create-volume was run for a node that joins an existing volume",
+        "cluster files",
         get_node_index(sender), membership.version);
   }
 }

@@ -50,6 +50,10 @@ class NodeContext {
   [[nodiscard]] const std::vector<NodeId>& get_configured_nodes() const {
     return configured_nodes_;
   }
+  // Returns whether the last packet from node had membership version 0.
+  [[nodiscard]] bool lacks_membership(NodeId node) const {
+    return nodes_without_membership_.test(get_node_index(node));
+  }
   [[nodiscard]] ProcessId get_process() const { return process_; }
   [[nodiscard]] EventLoop& get_loop() const { return loop_; }
   [[nodiscard]] MonotonicTime get_time() const { return loop_.get_time(); }
@@ -98,6 +102,9 @@ class NodeContext {
   std::vector<NodeId> configured_nodes_;
   // Per node, when the current membership may be sent to it again. Zero if it never was.
   std::array<std::uint64_t, kMaxNodeCount> next_notice_ticks_{};
+  NodeSet nodes_without_membership_;
+  // Those of the last membership whose adoption was deferred. See MembershipRequest.
+  std::vector<NodeId> missing_holders_;
   Router router_;
   std::uint64_t next_link_report_tick_ = 0;
   std::uint64_t next_peer_query_tick_ = 0;

@@ -45,10 +45,22 @@ Result<void> StorageNode::start() {
   TRY(quarantine_.load_snapshots());
   Membership membership = TRY(logs_.open(topology_));
   if (!check_zone(membership)) return {};
-  context_.adopt_membership(std::move(membership));
+  // Without a WAL, it is the cluster file's, which is left to create_volume_if_new.
+  if (logs_.get_wal().get_full_file_count() > 0) context_.adopt_membership(std::move(membership));
   database_.open();
   context_.start_ticking([this] { tick(); });
   return {};
+}
+
+// M9: a marked disk may replace a lost one of an existing volume, whose initial membership can
+// differ from the current cluster file's. At most three replicas of its first log then lack a
+// membership.
+void StorageNode::create_volume_if_new() {
+  Membership membership = create_initial_membership(topology_);
+  const std::size_t empty_count = std::ranges::count_if(
+      membership.groups.front().replicas,
+      [&](const Assignment& replica) { return context_.lacks_membership(replica.node); });
+  if (empty_count >= kQuorum) context_.adopt_membership(std::move(membership));
 }
 
 bool StorageNode::check_zone(const Membership& membership) {
@@ -142,6 +154,7 @@ DependencyReport StorageNode::create_dependency_report(bool requests_reply) cons
 void StorageNode::tick() {
   quarantine_.tick(segments_ && segments_->has_quorum());
   if (quarantine_.get_status().is_creating_snapshot) return;
+  if (options_.creates_volume && get_placement().get_version() == 0) create_volume_if_new();
   if (context_.is_heartbeat_tick() && !logs_.is_active()) {
     context_.send(get_placement().get_storage_nodes(),
                   create_dependency_report(/*requests_reply=*/true));

@@ -127,6 +127,7 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
   // versions that it has discarded.
   [[nodiscard]] bool needs_page_rollback() const;
   void start_page_rollback();
+  void create_volume_if_new();
   // Returns false if membership or an earlier one has set conflicting_zone_.
   bool check_zone(const Membership& membership);
   void handle_membership_change();

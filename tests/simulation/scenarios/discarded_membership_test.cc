@@ -332,6 +332,17 @@ TEST_F(RetiredSurvivorTest, ProofOfHealthExpiresDuringAPause) {
   EXPECT_EQ(count_snapshots_after_release(), 1);
 }
 
+TEST_F(RetiredSurvivorTest, AdoptsItsReleaseThroughAWriter) {
+  retire_old_node();
+  crash({kOldNode});
+  publish_release();
+  crash({kNewNode});
+  drop(get_other_storage({kOldNode}), {kOldNode});
+  drop<MembershipRequest>(get_cluster().get_writers(), kAnyNode);
+  restart({kOldNode});
+  EXPECT_EQ(count_snapshots_after_release(), 1);
+}
+
 TEST_F(RetiredSurvivorTest, OrdinaryReleaseNeedsNoSpace) {
   retire_old_node();
   get_device_conditions(kOldNode).is_full = true;
@@ -397,6 +408,30 @@ TEST_F(StaleNodesTest, NodesAtDifferentVersionsCountEachOther) {
 
 TEST_F(StaleNodesTest, NodesRecoverBesideThreeLostPageStores) {
   expect_recovery(/*has_other_versions=*/true, /*keeps_wals=*/true);
+}
+
+// Of twelve storage nodes, 6 to 11 share no group with the replicas of the only used log.
+class DisjointGroupsTest : public LogScenario {
+  void adjust_options(ClusterOptions& options) override {
+    options.storage_node_count = 12;
+    options.writer_count = 1;
+    options.changes_membership = true;
+  }
+};
+
+TEST_F(DisjointGroupsTest, NodeThatMissedAMoveAdoptsItThroughAWriter) {
+  const NodeId node = get_storage_id(6);
+  commit(kWriterA, plan_increment({kX}));
+  run_for(10s);
+  const DeviceImages image = save_images({node});
+  get_cluster().add_storage_node();
+  run_for(30s);
+  restore_images(image);
+  drop(get_other_storage({node}), {node});
+  restart({node});
+  run_for(3s);
+  EXPECT_EQ(get_cluster().find_storage(node)->storage_node.get_placement().get_version(),
+            get_cluster().get_placement().get_version());
 }
 
 // Of nine storage nodes, 6 to 8 hold no replica of the log of writer A.

@@ -84,6 +84,25 @@ TEST_F(RestartTest, DiskMarkedAsNewIsNotIntactInAUsedVolume) {
   restore_images(images);
 }
 
+// M9. The cluster is down, so the added node does not join before the marked disks start.
+TEST_F(RestartTest, MarkedDisksRejoinAlthoughTheirClusterFileHasAnotherNode) {
+  commit(kWriterA, plan_increment({kX}));
+  const Nodes replaced = select_storage({0, 1, 2});
+  crash(get_cluster().get_all_nodes());
+  run_for(100ms);
+  wipe(replaced);
+  get_cluster().add_storage_node();
+  for (const NodeId node : replaced) {
+    get_cluster().start_storage_node(node, /*creates_volume=*/true);
+  }
+  restart({kWriterA});
+  run_for(kLongAbsence);
+  restart(select_storage({3, 4, 5}));
+  wait_until_ready(replaced);
+  wait_until_ready({kWriterA});
+  EXPECT_EQ(read_number(kWriterA, kX), 1);
+}
+
 TEST_F(RestartTest, WalWithAFlippedBitIsNotIntact) {
   const Nodes damaged = select_storage({0, 1, 2, 3});
   for (int count = 0; count < 5; ++count) {

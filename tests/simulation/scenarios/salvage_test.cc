@@ -46,8 +46,8 @@ TEST_F(DamagedSalvageTest, UsedLogWithoutAnyEntryIsRefused) {
   commit(kWriterA, plan_increment({kX}));
   run_for(5s);
   crash(get_cluster().get_all_nodes(), CrashKind::kPowerLoss);
-  // Only the empty frame and the membership remain.
-  get_cluster().get_device(kSurvivor).image.files.begin()->second.resize(2 * kDiskBlockBytes);
+  // Only the empty frame and the memberships of versions 0 and 1 remain.
+  get_cluster().get_device(kSurvivor).image.files.begin()->second.resize(3 * kDiskBlockBytes);
   EXPECT_THAT(salvage_volume({kSurvivor}), testing::HasSubstr("replica of log 0 is empty"));
 }
 

@@ -2,8 +2,6 @@
 
 The writer keeps direct links to four replicas of every group. --control partitions the node after
 the move.
-
-Depends on timing.
 """
 import argparse
 import time

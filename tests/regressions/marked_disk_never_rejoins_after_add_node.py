@@ -2,8 +2,6 @@
 
 The cluster has its initial membership, and the added writer has not been started yet.
 --control omits create-volume.
-
-Depends on timing.
 """
 import argparse
 import shutil
