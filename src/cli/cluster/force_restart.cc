@@ -165,6 +165,7 @@ Result<ForcedRestartPlan> plan_restart(const ClusterConfig& config,
                                        const ForceRestartOptions& options) {
   const std::vector<Participant> participants =
       TRY(call_participants(config, nodes, {.describes_disk = true}));
+  TRY(check_memberships(participants));
   if (!options.excluded_names.empty() && std::ranges::none_of(participants, is_blocked)) {
     return make_restart_refusal(
         "none of the remaining nodes is waiting for one. To declare a rollback, omit --without");
