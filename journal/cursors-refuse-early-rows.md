@@ -18,6 +18,8 @@ writes. PostgreSQL computes each row at its fetch. The difference showed in side
 
 ## Wrong guesses
 
+- The first version made every stable function depend on five settings, so `SET search_path` failed a cursor with `now() - interval`.
+  The types of the operands now decide. It also missed index bounds, which are computed at `DECLARE`. An independent model tester found both.
 - A rebased pipeline was suspected of keeping an old `statement_timestamp()`. That function already disables rebasing. The
   real differences were a new timestamp for each statement of a message within a block, and a pipeline that read the clock without rule B8.
 - The first test expected PostgreSQL to continue a `WITH HOLD` cursor at the commit. Without `NO SCROLL`, it rewinds the cursor and calls `nextval`

@@ -48,6 +48,10 @@ it after the restarted one had given it out again. Comparing the counter at the 
 range. Advancing the counter at the `ALTER` leaves a gap after a rollback. So the migration stores a marker, which a
 foreign `nextval` erases (`replaced_counters.h`).
 
+An independent model tester found two gaps in that. A column default erases no marker, and must not: the inserts that wait for a
+frozen table would then fail every retry. A restart behind the old counter therefore conflicts with writes to its tables. And
+`ALTER SEQUENCE` or `ALTER TABLE` followed by `setval(s, max(id))` keeps the counter, so the `setval` itself now looks for rivals.
+
 ## What the server cannot know
 
 - A position that a client computes from `RETURNING id` looks like a deliberate reset.

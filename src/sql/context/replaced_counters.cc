@@ -3,6 +3,8 @@
 #include "sql/catalog/system_trees.h"
 #include "sql/context/auxiliary_commit.h"
 #include "sql/context/session_context.h"
+#include "sql/ddl/table_lock.h"
+#include "sql/ddl/table_removals.h"
 #include "txn/conflict_error.h"
 
 namespace quorate {
@@ -27,6 +29,30 @@ std::optional<SequenceParameters> find_successor(const Catalog& old_catalog,
       catalog.find_relation(old_catalog.get_namespace_of(old_sequence.id), old_sequence.name);
   const auto* sequence = relation ? std::get_if<const SequenceSchema*>(&*relation) : nullptr;
   return find_sequence_parameters(catalog, sequence == nullptr ? old_sequence.id : (*sequence)->id);
+}
+
+// Visits the old definition of each marked sequence whose successor is going to reach its values.
+Result<void> visit_rewound_counters(
+    SessionContext& context,
+    absl::FunctionRef<Result<void>(const SequenceSchema&, MarkerOwner)> visit) {
+  const ExecutionState& execution = context.transaction_state.execution;
+  std::unique_ptr<Transaction> newest;
+  for (const ObjectId sequence_id : execution.marked_sequence_ids) {
+    const Catalog& old_catalog = *execution.snapshot_catalog;
+    const SequenceSchema& sequence = *old_catalog.find_object<SequenceSchema>(sequence_id);
+    const auto old_parameters = find_sequence_parameters(old_catalog, sequence_id);
+    const auto parameters = find_successor(old_catalog, sequence, *context.catalog);
+    if (!old_parameters || !parameters || parameters->counter_key == sequence.counter_key) continue;
+    if (!newest) newest = TRY(context.independent_runner->begin({.is_strong = true}));
+    const std::int64_t old_value = TRY(read_counter(*newest, *old_parameters)).last_value;
+    const Result<std::int64_t> next_value =
+        get_next_value(*parameters, TRY(read_counter(*newest, *parameters)), sequence.name);
+    if (next_value && !parameters->is_before(old_value, *next_value)) {
+      const MarkerOwner owner = TRY(read_marker_owner(context, *newest, *old_parameters));
+      TRY(visit(sequence, owner));
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -58,27 +84,56 @@ Result<void> mark_changed_sequences(SessionContext& context) {
   return {};
 }
 
-Result<void> check_replaced_counters(SessionContext& context) {
+Result<void> record_rewound_counters(SessionContext& context) {
+  return visit_rewound_counters(context,
+                                [&](const SequenceSchema& sequence, MarkerOwner) -> Result<void> {
+                                  context.used_trees.record_counter_read(sequence.counter_key);
+                                  return {};
+                                });
+}
+
+Result<bool> has_unblocked_rival(SessionContext& context, Transaction& newest,
+                                 const SequenceSchema& sequence,
+                                 const SequenceParameters& parameters, bool is_own_counter) {
   const ExecutionState& execution = context.transaction_state.execution;
-  std::unique_ptr<Transaction> newest;
-  for (const ObjectId sequence_id : execution.marked_sequence_ids) {
-    const Catalog& old_catalog = *execution.snapshot_catalog;
-    const SequenceSchema& sequence = *old_catalog.find_object<SequenceSchema>(sequence_id);
-    const auto old_parameters = find_sequence_parameters(old_catalog, sequence_id);
-    const auto parameters = find_successor(old_catalog, sequence, *context.catalog);
-    if (!old_parameters || !parameters || parameters->counter_key == sequence.counter_key) continue;
-    if (!newest) newest = TRY(context.independent_runner->begin({.is_strong = true}));
-    if (TRY(read_marker_owner(context, *newest, *old_parameters)) == MarkerOwner::kSelf) continue;
-    const std::int64_t old_value = TRY(read_counter(*newest, *old_parameters)).last_value;
-    const Result<std::int64_t> next_value =
-        get_next_value(*parameters, TRY(read_counter(*newest, *parameters)), sequence.name);
-    if (next_value && !parameters->is_before(old_value, *next_value)) {
-      return make_conflict_error(fmt::format(
-          R"(values that another session has taken from sequence "{}" during its replacement)",
-          sequence.name));
+  const Catalog& old_catalog = *execution.snapshot_catalog;
+  bool blocks_rivals = old_catalog.find_object<SequenceSchema>(sequence.id) != &sequence;
+  std::vector<TreeId> read_trees;
+  for (const TableSchema* table : old_catalog.list_objects<TableSchema>()) {
+    const bool is_changed = context.catalog->find_object<TableSchema>(table->id) != table;
+    const bool is_read = context.used_trees.has_read(*table);
+    if (!is_changed && !is_read) continue;
+    const std::vector<const SequenceSchema*> sequences =
+        TRY(list_default_sequences(old_catalog, *table));
+    if (std::ranges::count(sequences, sequence.id, &SequenceSchema::id) == 0) continue;
+    blocks_rivals = blocks_rivals || is_changed;
+    if (is_read) read_trees.push_back(table->get_clustered_index().tree);
+  }
+  if (!blocks_rivals) return false;
+  if (execution.marked_sequence_ids.contains(sequence.id) &&
+      TRY(read_marker_owner(context, newest, parameters)) != MarkerOwner::kSelf) {
+    return true;
+  }
+  const SequenceCounter old_counter =
+      TRY(read_counter(*context.transaction, parameters, ReadMode::kUntracked));
+  if (!is_own_counter && TRY(read_counter(newest, parameters)) != old_counter) return true;
+  // A value from a cached range shows only in its row.
+  if (const std::unique_ptr<Transaction> snapshot = context.transaction->copy_snapshot()) {
+    for (const TreeId tree : read_trees) {
+      if (TRY(has_changed_rows(*snapshot, newest, tree))) return true;
     }
   }
-  return {};
+  return false;
+}
+
+Result<void> check_replaced_counters(SessionContext& context) {
+  return visit_rewound_counters(
+      context, [](const SequenceSchema& sequence, MarkerOwner owner) -> Result<void> {
+        if (owner == MarkerOwner::kSelf) return {};
+        return make_conflict_error(fmt::format(
+            R"(values that another session has taken from sequence "{}" during its replacement)",
+            sequence.name));
+      });
 }
 
 Result<bool> has_foreign_marker(const SessionContext& context, Transaction& transaction,

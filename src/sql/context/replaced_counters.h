@@ -16,6 +16,17 @@ class SessionContext;
 // Call after each schema change of an interactive transaction.
 Result<void> mark_changed_sequences(SessionContext& context);
 
+// Call before cover_concurrent_writes. A column default erases no marker, so a counter that starts
+// behind the old one conflicts with the inserts into its tables instead.
+Result<void> record_rewound_counters(SessionContext& context);
+
+// Returns whether another session may have taken a value of sequence where PostgreSQL would have
+// blocked it: after this transaction's change of the sequence, or of a table that uses it. newest
+// is an independent transaction, and is_own_counter says that this session has stored its counter.
+Result<bool> has_unblocked_rival(SessionContext& context, Transaction& newest,
+                                 const SequenceSchema& sequence,
+                                 const SequenceParameters& parameters, bool is_own_counter);
+
 // Call before the commit. Fails with kSerializationFailure.
 Result<void> check_replaced_counters(SessionContext& context);
 

@@ -63,6 +63,13 @@ Result<void> check_counter_advances(const SequenceSchema& sequence,
       sequence.name);
 }
 
+bool moves_counter_backward(const SequenceParameters& parameters, const SequenceCounter& counter,
+                            SequencePosition position) {
+  return position.last_value == counter.last_value
+             ? counter.is_called && !position.is_called
+             : parameters.is_before(position.last_value, counter.last_value);
+}
+
 // A retry would read the same value, so this is not kSerializationFailure.
 Failure make_outdated_currval_error() {
   Failure failure = make_error(
@@ -98,7 +105,10 @@ Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequenc
       state.ordered_call_time = context_.shared.loop.get_time();
       TRY(confirm_newest_range(range));
     }
-    if (range.remaining_count == 0) range = TRY(reserve_range(sequence, state, caller));
+    if (range.remaining_count == 0) {
+      range = TRY(reserve_range(sequence, state, caller));
+      state.written_counter = range.counter;
+    }
     value = range.next_value;
     record_taken_value(state, range.next_value, range.statement_number != statement_number_);
     log.record_value(range.next_value);
@@ -185,6 +195,8 @@ Result<void> SequenceCache::set_position(const SequenceSchema& sequence,
     if (context_.transaction_state.execution.has_read_tables || context_.used_trees.has_reads()) {
       TRY(context_.runner->confirm_reads(*context_.transaction));
     }
+    TRY(check_migration_rivals(sequence, state, position));
+    SequenceCounter new_counter;
     TRY(context_.independent_runner->run_one_shot(
         {}, [&](Transaction& transaction) -> Result<void> {
           const SequenceParameters parameters =
@@ -202,9 +214,10 @@ Result<void> SequenceCache::set_position(const SequenceSchema& sequence,
           TRY(erase_foreign_marker(context_, transaction, parameters));
           // The new schema version makes every session confirm its ranges.
           transaction.mark_schema_change(kSequenceTree);
-          return write_counter(transaction, parameters,
-                               {position.last_value, position.is_called, counter.generation + 1});
+          new_counter = {position.last_value, position.is_called, counter.generation + 1};
+          return write_counter(transaction, parameters, new_counter);
         }));
+    state.written_counter = new_counter;
     state.range = {};
     state.taken.reset();
     log.record_assignment(position);
@@ -225,7 +238,7 @@ Result<void> SequenceCache::check_taken_values(Transaction& transaction, ObjectI
     const SequenceCounter counter = TRY(read_counter(transaction, taken.parameters));
     if (counter == taken.counter ||
         !may_derive_position(taken, is_target,
-                             taken.parameters.is_before(position.last_value, counter.last_value))) {
+                             moves_counter_backward(taken.parameters, counter, position))) {
       continue;
     }
     if (!is_in_transaction(taken.statement_number)) return make_outdated_currval_error();
@@ -236,6 +249,26 @@ Result<void> SequenceCache::check_taken_values(Transaction& transaction, ObjectI
     return make_conflict_error("sequence values that another session has reserved before setval");
   }
   return {};
+}
+
+Result<void> SequenceCache::check_migration_rivals(const SequenceSchema& sequence, State& state,
+                                                   SequencePosition position) {
+  const SequenceParameters parameters = get_own_parameters(context_, sequence);
+  if (context_.get_catalog() == context_.transaction_state.execution.snapshot_catalog ||
+      !is_snapshot_counter(sequence, parameters)) {
+    return {};
+  }
+  const std::unique_ptr<Transaction> newest =
+      TRY(context_.independent_runner->begin({.is_strong = true}));
+  const SequenceCounter counter = TRY(read_counter(*newest, parameters));
+  if (!moves_counter_backward(parameters, counter, position) ||
+      !TRY(has_unblocked_rival(context_, *newest, sequence, parameters,
+                               counter == state.written_counter))) {
+    return {};
+  }
+  disable_cache_for_retry(state);
+  return make_conflict_error(
+      "sequence values that another session has taken during a schema change");
 }
 
 // Any other setval counts as a deliberate reset, which must not fail in every retry.
@@ -302,6 +335,7 @@ Result<std::int64_t> SequenceCache::prepare_change(const SequenceSchema& sequenc
         counter.last_value = range.next_value - parameters.increment;
         return write_counter(transaction, parameters, counter);
       })));
+  if (has_returned_values) state.written_counter = counter;
   if (has_returned_values && state.taken) state.taken->counter = counter;
   return counter.last_value;
 }

@@ -111,6 +111,8 @@ class SequenceCache {
     Range range;
     // Absent after a setval.
     std::optional<TakenValue> taken;
+    // As this session last stored it.
+    std::optional<SequenceCounter> written_counter;
     // When a call last needed the newest range.
     std::optional<MonotonicTime> ordered_call_time;
     std::optional<std::int64_t> current_value;
@@ -145,6 +147,9 @@ class SequenceCache {
   // Fails if position, for the sequence target_id, may derive from an outdated value.
   Result<void> check_taken_values(Transaction& transaction, ObjectId target_id,
                                   SequencePosition position);
+  // Fails if position is behind a value that PostgreSQL's locks would have prevented.
+  Result<void> check_migration_rivals(const SequenceSchema& sequence, State& state,
+                                      SequencePosition position);
   [[nodiscard]] bool may_derive_position(const TakenValue& taken, bool is_target,
                                          bool moves_backward) const;
   [[nodiscard]] bool is_in_transaction(std::uint64_t statement_number) const {

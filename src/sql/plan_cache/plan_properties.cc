@@ -52,24 +52,61 @@ bool is_current_setting(const SystemFunction& function) {
   return function.name == "current_setting";
 }
 
+// converts_text says that the stable function can format or parse a value of type.
+void add_settings_of_type(TypeId type, bool converts_text, SettingReads& reads) {
+  using enum TypeCategory;
+  const TypeId scalar_type = get_scalar_type(type);
+  const TypeInfo& info = get_type_info(scalar_type);
+  // A record can have a field of any type.
+  constexpr std::array kSimpleCategories = {kBoolean, kDatetime, kEnum, kNumeric,
+                                            kString,  kTimespan, kUser};
+  const bool may_be_record = std::ranges::count(kSimpleCategories, info.category) == 0;
+  if (may_be_record || info.category == kDatetime) reads.names.insert("TimeZone");
+  if (!converts_text) return;
+  if (may_be_record || info.category == kDatetime) reads.names.insert("DateStyle");
+  if (may_be_record || info.category == kTimespan) reads.names.insert("IntervalStyle");
+  if (may_be_record || info.name.starts_with("reg")) reads.names.insert("search_path");
+  if (may_be_record || scalar_type == TypeId::kFloat4 || scalar_type == TypeId::kFloat8) {
+    reads.names.insert("extra_float_digits");
+  }
+}
+
+bool has_textual_type(const plan::Expression& expression) {
+  const TypeId type = get_scalar_type(expression.type.id);
+  return get_type_info(type).category == TypeCategory::kString || type == TypeId::kJson ||
+         type == TypeId::kJsonb;
+}
+
 // Ignores the operands of expression.
 void add_setting_reads(const plan::Expression& expression, SettingReads& reads) {
   if (const auto* call = expression.get_if<plan::FunctionCall>()) {
-    if (call->function->volatility == Volatility::kStable && !expression.operands.empty()) {
-      reads.names.insert(
-          {"DateStyle", "extra_float_digits", "IntervalStyle", "search_path", "TimeZone"});
+    if (call->function->volatility != Volatility::kStable || expression.operands.empty()) return;
+    const bool converts_text =
+        has_textual_type(expression) || std::ranges::any_of(expression.operands, has_textual_type);
+    add_settings_of_type(expression.type.id, converts_text, reads);
+    for (const plan::Expression& operand : expression.operands) {
+      add_settings_of_type(operand.type.id, converts_text, reads);
     }
     return;
   }
   const auto* call = expression.get_if<plan::SystemCall>();
   if (call == nullptr || call->function->is_volatile) return;
   if (!is_current_setting(*call->function)) {
-    reads.names.insert("search_path");
+    if (!expression.operands.empty() || call->function->name == "current_schema") {
+      reads.names.insert("search_path");
+    }
   } else if (const auto* name = expression.operands[0].get_if<plan::Constant>();
              name != nullptr && !name->value.is_null()) {
     reads.names.emplace(name->value.get_string());
   } else {
     reads.has_computed_name = true;
+  }
+}
+
+void add_nested_setting_reads(const plan::Expression& expression, SettingReads& reads) {
+  add_setting_reads(expression, reads);
+  for (const plan::Expression& operand : expression.operands) {
+    add_nested_setting_reads(operand, reads);
   }
 }
 
@@ -104,13 +141,26 @@ SettingReads list_setting_reads(const Plan& plan) {
 SettingReads list_cached_setting_reads(const Plan& plan) {
   SettingReads reads;
   has_expression(plan, [&](const plan::Expression& expression) {
-    return expression.get_if<plan::CachedValue>() != nullptr &&
-           plan::contains_expression(expression, [&](const plan::Expression& part) {
-             add_setting_reads(part, reads);
-             return false;
-           });
+    if (expression.get_if<plan::CachedValue>() != nullptr)
+      add_nested_setting_reads(expression, reads);
+    return false;
   });
   return reads;
+}
+
+SettingReads list_opening_setting_reads(const Plan& plan) {
+  SettingReads reads;
+  bool has_subquery = false;
+  visit_queries(plan, [&](const plan::Query& query) {
+    plan::visit_nodes(query.root, [&](const plan::Node& node) {
+      if (!node.inputs.empty() && node.get_if<plan::Limit>() == nullptr) return;
+      plan::visit_expressions(node, [&](const plan::Expression& expression) {
+        add_nested_setting_reads(expression, reads);
+        has_subquery = has_subquery || plan::has_subquery(expression);
+      });
+    });
+  });
+  return has_subquery ? list_setting_reads(plan) : reads;
 }
 
 bool scans_virtual_table(const Plan& plan) {

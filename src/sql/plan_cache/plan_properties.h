@@ -26,6 +26,8 @@ struct SettingReads {
 [[nodiscard]] SettingReads list_setting_reads(const Plan& plan);
 // Covers only the expressions that an execution evaluates once for all its rows.
 [[nodiscard]] SettingReads list_cached_setting_reads(const Plan& plan);
+// Covers those that Execution::open can evaluate, such as index bounds.
+[[nodiscard]] SettingReads list_opening_setting_reads(const Plan& plan);
 
 [[nodiscard]] bool scans_virtual_table(const Plan& plan);
 

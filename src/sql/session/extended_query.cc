@@ -234,7 +234,9 @@ class ExtendedQuery final : public Batch {
     const bool may_defer =
         !context_.is_one_shot() || std::ranges::none_of(later_requests_, executes_portal);
     if (may_defer && TRY(session_.executor.try_defer_portal(portal, may_change_columns))) return {};
-    return start_portal(portal);
+    TRY(start_portal(portal));
+    portal.rows.suspend_execution();
+    return {};
   }
 
   Result<void> execute_request(const DescribeRequest& request) {

@@ -82,6 +82,10 @@ Result<void> RowStream::add_row(SessionContext& context, std::span<const Value> 
 }
 
 Result<std::optional<std::span<const Value>>> RowStream::read_row() {
+  if (setting_dependencies_ || opening_dependencies_) [[unlikely]] {
+    TRY(check_settings());
+  }
+  has_started_ = true;
   std::optional<std::span<const Value>> row;
   if (!execution_) {
     row = TRY(read_buffered_row());
@@ -92,17 +96,28 @@ Result<std::optional<std::span<const Value>>> RowStream::read_row() {
   }
   if (row) {
     TRY(check_for_interrupt());
-    if (setting_dependencies_) TRY(setting_dependencies_->check_unchanged(context_->settings));
+  } else {
+    setting_dependencies_.reset();
   }
   if (digest_) add_to_digest(row);
   return row;
 }
 
+Result<void> RowStream::check_settings() {
+  if (opening_dependencies_) TRY(opening_dependencies_->check_unchanged(context_->settings));
+  opening_dependencies_.reset();
+  if (setting_dependencies_) TRY(setting_dependencies_->check_unchanged(context_->settings));
+  return {};
+}
+
 void RowStream::suspend_execution() {
-  if (!execution_ || setting_dependencies_ || !is_computed_by_fetch(execution_->get_plan())) return;
-  setting_dependencies_ = std::make_unique<SettingDependencies>();
-  setting_dependencies_->add_reads(list_cached_setting_reads(execution_->get_plan()),
-                                   context_->settings);
+  auto& dependencies = has_started_ ? setting_dependencies_ : opening_dependencies_;
+  if (!execution_ || dependencies || !is_computed_by_fetch(execution_->get_plan())) return;
+  const Plan& plan = execution_->get_plan();
+  dependencies = std::make_unique<SettingDependencies>();
+  dependencies->add_reads(
+      has_started_ ? list_cached_setting_reads(plan) : list_opening_setting_reads(plan),
+      context_->settings);
 }
 
 Result<void> RowStream::buffer_remaining_rows() {
@@ -154,11 +169,9 @@ Result<void> RowStream::fill_buffer() {
 }
 
 Result<void> RowStream::hold_remaining_rows() {
+  TRY(check_settings());
   if (execution_) TRY(fill_buffer());
   if (buffered_error_) return Failure(*buffered_error_);
-  if (setting_dependencies_ && buffer_ && next_row_index_ < buffer_->rows.get_row_count()) {
-    TRY(setting_dependencies_->check_unchanged(context_->settings));
-  }
   setting_dependencies_.reset();
   buffered_locks_.clear();
   return {};
@@ -171,6 +184,8 @@ void RowStream::close() {
   next_row_index_ = 0;
   buffered_error_.reset();
   buffer_.reset();
+  has_started_ = false;
+  opening_dependencies_.reset();
   setting_dependencies_.reset();
   buffered_locks_ = std::vector<BufferedLock>();
 }

@@ -29,7 +29,7 @@ class RowStream {
   // Returns nullopt at the end. The row is valid until the next call.
   Result<std::optional<std::span<const Value>>> read_row();
 
-  // Call after a read_row if other statements can run before the next.
+  // Call if other statements can run before the next read_row.
   void suspend_execution();
 
   // Reads the rest of the query into the buffer, so that the transaction can change. A failure to
@@ -74,6 +74,7 @@ class RowStream {
     std::size_t total_bytes = 0;
   };
 
+  Result<void> check_settings();
   Result<void> fill_buffer();
   Result<void> check_for_interrupt();
   // Requires buffer_.
@@ -99,6 +100,9 @@ class RowStream {
   std::size_t locking_write_count_ = 0;
   // Null until the query is suspended or buffered.
   std::unique_ptr<SettingDependencies> setting_dependencies_;
+  // Those of open, which count only until the first read_row. Null unless it was suspended before.
+  std::unique_ptr<SettingDependencies> opening_dependencies_;
+  bool has_started_ = false;
 
   std::shared_ptr<ResultDigest> digest_;
   // Set with digest_.

@@ -485,6 +485,7 @@ Result<void> TransactionController::prepare_commit() {
   if (execution.has_writing_statement || is_replay || context_.settings.is_serializable())
     TRY(validate_drop_guard(context_, *execution.snapshot_catalog));
   if (!is_replay) {
+    TRY(record_rewound_counters(context_));
     TRY(cover_concurrent_writes(context_,
                                 {*execution.snapshot_catalog, context_.get_catalog(),
                                  execution.unlocked_table_ids, is_interactive()},

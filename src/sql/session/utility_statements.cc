@@ -229,6 +229,7 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::DeclareCursor& 
   cursor->parameters = portal.parameters;
   if (!TRY(try_defer_portal(*cursor, /*may_change_columns=*/true))) {
     cursor->tag = TRY(start_query(cursor->statement, cursor->parameters, *cursor));
+    cursor->rows.suspend_execution();
   }
   cursor->is_holdable = statement.is_holdable;
   return CommandTag{"DECLARE CURSOR"};

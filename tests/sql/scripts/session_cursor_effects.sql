@@ -91,3 +91,28 @@ FETCH ALL plain;
 FETCH formatted;
 
 ROLLBACK;
+
+-- Only the settings of the types in an expression count.
+BEGIN;
+DECLARE old CURSOR WITH HOLD FOR
+  SELECT 'crate ' || id FROM crate WHERE packed_at < now() - interval '30 days' ORDER BY id;
+FETCH old;
+SET LOCAL search_path = tenant, public;
+FETCH old;
+UPDATE crate SET packed_at = packed_at;
+SET LOCAL search_path = public;
+SET LOCAL IntervalStyle = iso_8601;
+COMMIT;
+FETCH old;
+
+-- An index bound is computed at DECLARE, but in PostgreSQL at the first fetch.
+BEGIN;
+SET LOCAL app.id = 1;
+DECLARE fetched CURSOR FOR SELECT id FROM crate WHERE id > current_setting('app.id')::int FOR SHARE;
+DECLARE bounded CURSOR FOR SELECT id FROM crate WHERE id = current_setting('app.id')::int FOR SHARE;
+FETCH fetched;
+SET LOCAL app.id = 2;
+-- unsupported
+FETCH bounded;
+
+ROLLBACK;

@@ -139,6 +139,22 @@ TEST_F(OutdatedRangeTest, PositionFromTheValueOfAnEarlierTransactionIsRefused) {
   EXPECT_THAT(generate_values(peer_, 1), has_responses("15"));
 }
 
+TEST_F(OutdatedRangeTest, MigrationDoesNotMoveBehindAnInsertThatPostgresWouldBlock) {
+  for (const auto& [change, last_statement] :
+       {std::pair("ALTER SEQUENCE ids RESTART WITH 5", "COMMIT"),
+        {"ALTER SEQUENCE ids MAXVALUE 9999", "SELECT setval('ids', max(id) - 9) FROM orders"},
+        {"ALTER TABLE orders ADD note text", "SELECT setval('ids', max(id) - 9) FROM orders"},
+        // The session has used up its range.
+        {"ALTER SEQUENCE ids MAXVALUE 9999", "SELECT setval('ids', 14)"}}) {
+    peer_.run_statements(fmt::format("BEGIN; {}", change));
+    insert_orders(session_, 1);
+    EXPECT_THAT(peer_.execute_query(last_statement), has_responses("ERROR 40001")) << change;
+    peer_.run_statements("ROLLBACK");
+  }
+  peer_.run_statements("BEGIN; ALTER SEQUENCE ids MAXVALUE 9999; SELECT setval('ids', 99)");
+  peer_.run_statements("SELECT setval('ids', max(id)) FROM orders; COMMIT");
+}
+
 TEST_F(OutdatedRangeTest, ResetAfterAReadOfATableIsAccepted) {
   insert_orders(session_, 1);
   session_.run_statements("SELECT lastval()");
