@@ -22,7 +22,9 @@ A pass before the optimizer puts a `Memoize` on each claim and each volatile lat
 of the `FROM` items that the subquery refers to, so every join order gives the same rows. A locking clause that is no claim needs no
 stored rows: it ignores the changes after its first row, which lets join conditions still narrow its locks.
 
-The executor is the safeguard. It skips no row that a running `Modify` has changed, so a shape that the pass misses gets `0A000`.
+The executor is the safeguard. A lock skips no row that the query on whose behalf it runs has changed, so a shape that the pass misses gets `0A000`.
+The first version asked instead whether every `Modify` had reached its end. That refused to finish a job in `WITH` and claim the next,
+because a reader takes the last row of a `WITH` query without reaching its end.
 
 `volatile_inputs.cc` is deleted. The rule that later items are joined after a volatile lateral one stays, but only keeps a claim from
 scanning its target table.

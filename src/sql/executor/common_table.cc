@@ -1,5 +1,7 @@
 #include "sql/executor/common_table.h"
 
+#include <absl/cleanup/cleanup.h>
+
 namespace quorate::executor {
 namespace {
 
@@ -110,7 +112,7 @@ class RecursiveUnionOperator final : public Operator {
 }  // namespace
 
 CommonTable::CommonTable(Frame& frame, const plan::Query& query)
-    : reader_(frame, query), rows_(frame.memory, query.outputs.size()) {}
+    : frame_(frame), reader_(frame, query), rows_(frame.memory, query.outputs.size()) {}
 
 Result<std::optional<Row>> CommonTable::read_row(std::size_t index) {
   while (index >= rows_.get_row_count()) {
@@ -138,6 +140,8 @@ void CommonTable::close() {
 }
 
 Result<bool> CommonTable::advance_reader() {
+  frame_.active_queries.push_back(this);
+  const absl::Cleanup deactivate_query = [this] { frame_.active_queries.pop_back(); };
   if (!std::exchange(is_open_, true)) TRY(reader_.open());
   return reader_.advance();
 }

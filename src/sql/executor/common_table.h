@@ -28,6 +28,7 @@ class CommonTable {
  private:
   Result<bool> advance_reader();
 
+  Frame& frame_;
   QueryReader reader_;
   bool is_open_ = false;
   RowStore rows_;

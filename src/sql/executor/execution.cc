@@ -77,6 +77,7 @@ class Execution::State {
       TRY(frame_.count_row_bytes(get_memory_size(reader.get_row())));
       if (keeps_rows) TRY(buffered_rows_.append_row(reader.get_row()));
     }
+    frame_.active_queries.clear();
     // As in PostgreSQL, the last common table is finished first.
     for (auto index = static_cast<std::uint32_t>(plan_->common_tables.size()); index-- > 0;) {
       if (plan_->common_tables[index].is_modifying) TRY(frame_.get_common_table(index).finish());

@@ -45,8 +45,8 @@ void Frame::reset() {
   if (statistics) statistics->clear();
   clear_and_trim(write_runs);
   if (written_keys) written_keys->clear();
-  running_modify_count = 0;
-  finished_key_count = 0;
+  clear_and_trim(key_runs);
+  active_queries = {nullptr};
 }
 
 ColumnList::ColumnList(std::span<const plan::Column> columns) {

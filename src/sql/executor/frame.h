@@ -73,10 +73,15 @@ class Frame final : public ExpressionFrame {
   // The table id and stored key of each row with a deferred update or deletion, and the index id
   // and key of each row that was written to an arbiter of ON CONFLICT.
   std::optional<KeyTable> written_keys;
-  // The number of Modify nodes that have deferred a write and have not reached their end.
-  std::size_t running_modify_count = 0;
-  // The number of written_keys when running_modify_count last fell to 0.
-  std::size_t finished_key_count = 0;
+
+  // Consecutive written_keys of one query. table is null for the main query.
+  struct KeyRun {
+    const CommonTable* table = nullptr;
+    std::size_t end_index = 0;
+  };
+  std::vector<KeyRun> key_runs;
+  // The queries that are computing a row, outermost first. Null stands for the main query.
+  std::vector<const CommonTable*> active_queries = {nullptr};
 
  private:
   std::vector<std::unique_ptr<Subquery>> subqueries_;

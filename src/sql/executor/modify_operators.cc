@@ -59,7 +59,6 @@ class ModifyOperator final : public Operator {
       // changes the row. The first change is the only one.
       if (TRY(queue_.write_row(modify_.kind, old_row, new_row))) return true;
     }
-    queue_.finish_writes();
     return false;
   }
 
@@ -87,7 +86,6 @@ class UpsertOperator final : public Operator {
       TRY(check_not_null(*get_frame().context, table_, row));
       if (TRY(upsert_row(row))) return true;
     }
-    queue_.finish_writes();
     return false;
   }
 

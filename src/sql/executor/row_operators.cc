@@ -193,15 +193,15 @@ class LockOperator final : public Operator {
     return has_row;
   }
 
-  // PostgreSQL skips a row that the statement has changed. This returns false to do so if the
-  // Modify has finished. While it runs, the rows that it has changed so far depend on the plan.
+  // PostgreSQL skips a row that the statement has changed. This returns false to do so, unless
+  // the lock runs on behalf of the changing query, whose changes so far depend on the plan.
   [[nodiscard]] Result<bool> check_own_changes() const {
     const Frame& frame = get_frame();
     for (const auto& [table, key_slot, lock] : lock_.tables) {
       const std::optional<std::size_t> change_index =
           find_row_change(frame, *table, frame.slots[key_slot].get_string());
       if (!change_index) continue;
-      if (*change_index < frame.finished_key_count) return false;
+      if (!is_change_of_active_query(frame, *change_index)) return false;
       if (first_later_change_ && *change_index >= *first_later_change_) continue;
       return make_error(ErrorCode::kFeatureNotSupported,
                         "locking a row of \"{}\" that the same statement has changed is not "

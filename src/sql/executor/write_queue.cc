@@ -27,7 +27,12 @@ Result<bool> add_written_key(Frame& frame, ObjectId owner_id, std::string_view k
   if (!frame.written_keys) {
     frame.written_keys.emplace(frame.memory, std::vector{TypeId::kInt8, TypeId::kBytea});
   }
-  return TRY(frame.written_keys->insert_key(make_written_key(owner_id, key))).is_new;
+  if (!TRY(frame.written_keys->insert_key(make_written_key(owner_id, key))).is_new) return false;
+  const CommonTable* const table = frame.active_queries.back();
+  std::vector<Frame::KeyRun>& runs = frame.key_runs;
+  if (runs.empty() || runs.back().table != table) runs.push_back({.table = table});
+  runs.back().end_index = frame.written_keys->get_key_count();
+  return true;
 }
 
 }  // namespace
@@ -35,6 +40,12 @@ Result<bool> add_written_key(Frame& frame, ObjectId owner_id, std::string_view k
 std::optional<std::size_t> find_row_change(const Frame& frame, const TableSchema& table,
                                            std::string_view row_key) {
   return find_written_key(frame, table.id, row_key);
+}
+
+bool is_change_of_active_query(const Frame& frame, std::size_t change_index) {
+  const auto run =
+      std::ranges::upper_bound(frame.key_runs, change_index, {}, &Frame::KeyRun::end_index);
+  return std::ranges::count(frame.active_queries, run->table) > 0;
 }
 
 Result<void> flush_write_queues(Frame& frame) {
@@ -128,7 +139,6 @@ Result<void> WriteQueue::defer_write(Kind kind, StoredRow old_row, Row new_row) 
                   Value::from_string(old_row.key), Value::from_string(old_row.value)};
   scratch_row_.insert(scratch_row_.end(), new_row.begin(), new_row.end());
   TRY(deferred_writes_.append_row(scratch_row_));
-  if (deferred_writes_.get_row_count() == 1) ++frame_.running_modify_count;
   std::vector<Frame::WriteRun>& runs = frame_.write_runs;
   if (runs.empty() || runs.back().queue != this) runs.push_back({.queue = this});
   runs.back().end_index = deferred_writes_.get_row_count();
@@ -140,13 +150,6 @@ Result<void> WriteQueue::apply_write(Kind kind, StoredRow old_row, Row new_row) 
   if (kind == Kind::kInsert) return writer_.insert_row(context, new_row);
   if (kind == Kind::kUpdate) return writer_.update_row(context, old_row, new_row);
   return writer_.delete_row(context, old_row);
-}
-
-void WriteQueue::finish_writes() {
-  if (deferred_writes_.get_row_count() == 0) return;
-  if (--frame_.running_modify_count == 0 && frame_.written_keys) {
-    frame_.finished_key_count = frame_.written_keys->get_key_count();
-  }
 }
 
 Result<void> WriteQueue::flush_writes(std::size_t end_index) {

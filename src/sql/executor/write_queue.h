@@ -15,6 +15,10 @@ namespace quorate::executor {
                                                          const TableSchema& table,
                                                          std::string_view row_key);
 
+// Returns whether the query that made a change is among Frame::active_queries. change_index is a
+// result of find_row_change.
+[[nodiscard]] bool is_change_of_active_query(const Frame& frame, std::size_t change_index);
+
 // Carries out the deferred writes of all queues, in the order in which the statement made them.
 Result<void> flush_write_queues(Frame& frame);
 
@@ -31,9 +35,6 @@ class WriteQueue {
   // Returns whether any part of the statement has written a row that has the key of row in arbiter,
   // an index of an ON CONFLICT clause. Omits the rows that DO NOTHING can find in the table.
   Result<bool> is_key_written(const IndexSchema& arbiter, Row row);
-
-  // Must be called once, when the Modify reaches the end of its input.
-  void finish_writes();
 
   // Carries out the deferred writes that precede end_index.
   Result<void> flush_writes(std::size_t end_index);

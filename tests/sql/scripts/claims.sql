@@ -102,6 +102,22 @@ WITH RECURSIVE candidates AS (
     FROM candidates WHERE candidates.id IS NOT NULL LIMIT 1) next_job)
   SELECT id FROM candidates WHERE is_locked LIMIT 3;
 
+-- A claim skips the jobs that a WITH query has finished, although that query has not reached its end.
+INSERT INTO jobs SELECT i, i / 100, 0 FROM generate_series(700, 803) i WHERE i % 100 < 8;
+WITH finished AS (DELETE FROM jobs WHERE id = 700 RETURNING queue_id)
+  SELECT next_job.id FROM finished, LATERAL
+  (SELECT id FROM jobs WHERE queue_id = finished.queue_id ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) next_job;
+WITH finished AS (DELETE FROM jobs WHERE id = 701 RETURNING queue_id)
+  UPDATE jobs SET state = 'running' FROM finished WHERE id =
+  (SELECT id FROM jobs WHERE queue_id = finished.queue_id ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id;
+WITH finished AS (DELETE FROM jobs WHERE id = 702 RETURNING queue_id)
+  UPDATE jobs SET state = 'running' WHERE EXISTS (TABLE finished) AND id =
+  (SELECT id FROM jobs WHERE queue_id = 7 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id;
+WITH finished AS (DELETE FROM jobs WHERE id IN (703, 800) RETURNING queue_id),
+  claimed AS (UPDATE jobs SET state = 'running' FROM finished WHERE id =
+    (SELECT id FROM jobs WHERE queue_id = finished.queue_id ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id)
+  TABLE claimed;
+
 -- Each statement locks a row that it has changed: for a second worker of one queue, for the next
 -- target row, and in a second claim.
 -- unsupported
