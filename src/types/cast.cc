@@ -6,6 +6,7 @@
 #include "types/conversion.h"
 #include "types/datetime/calendar.h"
 #include "types/typmod.h"
+#include "types/user_type.h"
 
 namespace quorate {
 namespace {
@@ -57,7 +58,8 @@ Result<Value> coerce_to_typmod(const Call& call) {
 std::optional<Conversion> find_conversion(TypeId source, TypeId target) {
   const TypeInfo& source_info = get_type_info(source);
   const TypeInfo& target_info = get_type_info(target);
-  if (source == target) return Conversion{CastContext::kImplicit};
+  if (source == target || (target == TypeId::kRecord && is_composite_type(source)))
+    return Conversion{CastContext::kImplicit};
   if (source == TypeId::kUnknown) {
     if (target == TypeId::kText || target == TypeId::kVarchar) {
       return Conversion{CastContext::kImplicit};

@@ -61,7 +61,8 @@ std::weak_ordering compare_jsonb(const Value& left, const Value& right) {
 bool is_comparable(TypeId type) {
   const TypeInfo& info = get_type_info(type);
   if (info.element_type) return is_comparable(*info.element_type);
-  return type != TypeId::kJson && info.category != TypeCategory::kPseudo;
+  return type == TypeId::kRecord ||
+         (type != TypeId::kJson && info.category != TypeCategory::kPseudo);
 }
 
 std::weak_ordering compare_any_values(TypeId type, const Value& left, const Value& right) {

@@ -246,8 +246,8 @@ bool is_text_format_stable(TypeId type, bool is_input) {
   const TypeInfo& info = get_type_info(type);
   if (info.element_type) return is_text_format_stable(*info.element_type, is_input);
   if (is_input && (info.category == TypeCategory::kDatetime || is_enum_type(type))) return true;
-  return type == kTimestampTz || type == kRegclass || type == kRegnamespace ||
-         ((is_float_type(type) || type == kInterval) && !is_input);
+  return is_record_type(type) || type == kTimestampTz || type == kRegclass ||
+         type == kRegnamespace || ((is_float_type(type) || type == kInterval) && !is_input);
 }
 
 }  // namespace

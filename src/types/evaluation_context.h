@@ -6,11 +6,13 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "types/character_type.h"
 #include "types/time_zone.h"
 #include "types/type.h"
+#include "types/value.h"
 
 namespace quorate {
 
@@ -19,18 +21,25 @@ namespace quorate {
   return unix_microseconds - 946'684'800'000'000;
 }
 
-// The catalog lookups behind the text forms of regclass, regnamespace and enumerated types.
+// The catalog lookups behind the text forms of regclass, regnamespace and user types.
 class ObjectNameResolver {
  public:
   virtual ~ObjectNameResolver() = default;
 
   // name is as the user wrote it: possibly quoted and qualified. For regtype, these two handle
-  // only enumerated types.
+  // only user types.
   virtual Result<std::uint32_t> resolve_oid(TypeId type, std::string_view name) = 0;
   virtual std::optional<std::string> find_name(TypeId type, std::uint32_t oid) = 0;
 
   // Returns the values of an enumerated type in their order.
   virtual std::span<const std::string> list_enum_values(TypeId type) = 0;
+
+  // Fails with kUndefinedObject unless type is an existing composite type.
+  virtual Result<std::vector<RecordField>> list_fields(TypeId type) = 0;
+
+  // Fails if value, which can be NULL, violates a constraint of domain. For an array of a domain,
+  // checks each element.
+  virtual Result<void> check_domain(TypeId domain, const Value& value) = 0;
 };
 
 // A counter-mode generator: the output is a cryptographic hash of the seed and a counter, so a

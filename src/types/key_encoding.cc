@@ -11,6 +11,7 @@
 #include "types/json/json_view.h"
 #include "types/numeric/numeric.h"
 #include "types/numeric/numeric_format.h"
+#include "types/record.h"
 #include "types/representation.h"
 #include "types/text.h"
 #include "types/typmod.h"
@@ -137,6 +138,16 @@ void append_jsonb_key(std::string_view text, std::string& key) {
   append_string_key(content, key);
 }
 
+// The OIDs give an order even to records whose fields have different types.
+void append_record_key(RecordView record, std::string& key) {
+  std::string content;
+  for (std::size_t index = 0; index < record.get_fields().size(); ++index) {
+    append_integer_key(get_oid(record.get_field_type(index)), content);
+    append_key(record.get_field_type(index), record.get_fields()[index], {}, content);
+  }
+  append_string_key(content, key);
+}
+
 void append_ascending_key(TypeId type, const Value& value, std::string& key) {
   switch (get_representation(type)) {
     case Representation::kInteger:
@@ -165,6 +176,9 @@ void append_ascending_key(TypeId type, const Value& value, std::string& key) {
       append_integer_key(get_time_of(interval.microseconds), key);
       break;
     }
+    case Representation::kRecord:
+      append_record_key(RecordView(value), key);
+      break;
     case Representation::kJsonb:
       append_jsonb_key(value.get_string(), key);
       break;

@@ -30,10 +30,6 @@ struct PolymorphicBinding {
   TypeId compatible = kUnknown;
 };
 
-bool is_polymorphic(TypeId type) {
-  return get_type_info(type).category == TypeCategory::kPseudo && type != kVoid;
-}
-
 bool bind_type(TypeId& bound, TypeId type) {
   if (bound == kUnknown) bound = type;
   return bound == type;
@@ -73,7 +69,7 @@ std::optional<PolymorphicBinding> match_arguments(TypeList parameters, TypeList 
 }
 
 Result<TypeId> instantiate_type(TypeId declared, const PolymorphicBinding& binding) {
-  if (!is_polymorphic(declared)) return declared;
+  if (!is_polymorphic_type(declared)) return declared;
   if (declared == kAnyCompatible) return binding.compatible;
   if (declared == kAnyCompatibleArray) return find_array_type(binding.compatible);
   if (binding.element == kUnknown) {
@@ -89,8 +85,10 @@ Result<Signature> instantiate_signature(TypeList parameters, TypeId result, Type
   Signature signature;
   for (std::size_t index = 0; index < arguments.size(); ++index) {
     const TypeId any_type = arguments[index] == kUnknown ? kText : arguments[index];
+    const bool keeps_type =
+        parameters[index] == kAny || (parameters[index] == kRecord && is_composite_type(any_type));
     signature.argument_types.push_back(
-        parameters[index] == kAny ? any_type : TRY(instantiate_type(parameters[index], binding)));
+        keeps_type ? any_type : TRY(instantiate_type(parameters[index], binding)));
   }
   signature.result_type.id = TRY(instantiate_type(result, binding));
   return signature;
@@ -141,7 +139,7 @@ void keep_most_matches(Candidates& candidates, TypeList arguments, Predicate is_
 // Returns a parameter type of the category that the unknown argument at index takes: string if
 // possible, and otherwise the only category. The type is the preferred one, if that is offered.
 std::optional<TypeInfo> infer_unknown_argument(const Candidates& candidates, std::size_t index) {
-  const auto get_parameter = [index](const Candidate& candidate) -> const TypeInfo& {
+  const auto get_parameter = [index](const Candidate& candidate) {
     return get_type_info(candidate.parameter_types[index]);
   };
   const TypeInfo& best =

@@ -19,6 +19,7 @@ enum class Representation : std::uint8_t {
   kInterval,
   kJsonb,
   kArray,
+  kRecord,
 };
 
 [[nodiscard]] constexpr Representation get_representation(TypeId type) {
@@ -63,6 +64,7 @@ enum class Representation : std::uint8_t {
     case kJsonb:
       return Representation::kJsonb;
     default:
+      if (is_record_type(type)) return Representation::kRecord;
       return is_enum_type(type) ? Representation::kString : Representation::kArray;
   }
 }

@@ -8,6 +8,7 @@
 #include "types/bytes.h"
 #include "types/formats/fixed_width_format.h"
 #include "types/numeric/big_decimal.h"
+#include "types/record.h"
 #include "types/representation.h"
 #include "types/typmod.h"
 
@@ -48,7 +49,47 @@ std::string encode_array(Type type, const Value& array) {
   return bytes;
 }
 
+// An OID takes two bytes, or six if it needs more.
+std::string encode_record(RecordView record) {
+  std::string bytes;
+  for (std::size_t index = 0; index < record.get_fields().size(); ++index) {
+    const TypeId type = record.get_field_type(index);
+    const Value& field = record.get_fields()[index];
+    append_big_endian<std::uint16_t>(is_user_type(type) ? 0 : get_oid(type), bytes);
+    if (is_user_type(type)) append_big_endian(get_oid(type), bytes);
+    bytes += static_cast<char>(field.is_null());
+    if (!field.is_null()) append_stored({type}, field, bytes);
+  }
+  return bytes;
+}
+
 Value read_value(Type type, ByteReader& reader);
+
+Value read_record(TypeId type, ByteReader& content) {
+  std::vector<TypeId> field_types;
+  std::vector<Value> fields;
+  while (!content.get_remainder().empty()) {
+    const auto short_oid = content.read_big_endian<std::uint16_t>();
+    const std::optional<TypeId> field_type =
+        find_type_by_oid(short_oid != 0 ? short_oid : content.read_big_endian<std::uint32_t>());
+    if (!field_type || is_polymorphic_type(*field_type)) {
+      content.mark_failed();
+      return {};
+    }
+    field_types.push_back(*field_type);
+    const bool is_null = content.read_big_endian<std::uint8_t>() != 0;
+    fields.push_back(is_null ? Value() : read_value({*field_type}, content));
+  }
+  Result<Value> record = make_record(type, field_types, fields);
+  if (!record) content.mark_failed();
+  return std::move(record).value_or(Value());
+}
+
+// Requires a type without a fixed width.
+bool is_stored_as_string(TypeId type) {
+  return type != TypeId::kNumeric && !is_record_type(type) &&
+         get_representation(type) != Representation::kArray;
+}
 
 Value read_numeric(ByteReader& content) {
   if (content.get_remainder().starts_with(kSmallDecimalTag)) {
@@ -73,11 +114,13 @@ Value read_value(Type type, ByteReader& reader) {
   if (get_fixed_width(type.id)) return read_fixed_width(type.id, reader);
   if (const auto scale = get_fixed_scale(type)) return read_coefficient(reader, *scale);
   ByteReader content(read_sized(reader));
-  const bool is_numeric = type.id == TypeId::kNumeric;
-  if (!is_numeric && get_representation(type.id) != Representation::kArray) {
-    return Value::from_string(content.get_remainder());
+  if (is_stored_as_string(type.id)) return Value::from_string(content.get_remainder());
+  Value value;
+  if (type.id == TypeId::kNumeric) {
+    value = read_numeric(content);
+  } else {
+    value = is_record_type(type.id) ? read_record(type.id, content) : read_array(type, content);
   }
-  Value value = is_numeric ? read_numeric(content) : read_array(type, content);
   if (content.has_failed()) reader.mark_failed();
   return value;
 }
@@ -111,6 +154,8 @@ void append_stored(Type type, const Value& value, std::string& row) {
     append_coefficient(value, *scale, row);
   } else if (value.is_small_decimal()) {
     append_sized(encode_small_decimal(value.get_small_decimal()), row);
+  } else if (is_record_type(type.id)) {
+    append_sized(encode_record(RecordView(value)), row);
   } else if (get_representation(type.id) == Representation::kArray) {
     append_sized(encode_array(type, value), row);
   } else {
@@ -134,8 +179,7 @@ StoredValueDecoder::StoredValueDecoder(Type type) : type_(type) {
   } else if (const std::optional<int> scale = get_fixed_scale(type)) {
     format_ = Format::kCoefficient;
     scale_ = *scale;
-  } else if (!get_fixed_width(type.id) && type.id != kNumeric &&
-             get_representation(type.id) != Representation::kArray) {
+  } else if (!get_fixed_width(type.id) && is_stored_as_string(type.id)) {
     format_ = Format::kString;
   }
 }

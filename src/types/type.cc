@@ -7,8 +7,8 @@
 #include <deque>
 #include <vector>
 
-#include "types/enum_type.h"
 #include "types/typmod.h"
+#include "types/user_type.h"
 
 namespace quorate {
 namespace {
@@ -52,6 +52,7 @@ constexpr auto kDeclarations = std::to_array<TypeDeclaration>({
     {kRegprocedure, "regprocedure", "regprocedure", TypeCategory::kUser, -1},
     {kRegclass, "regclass", "regclass", TypeCategory::kNumeric, 4, 2210},
     {kRegtype, "regtype", "regtype", TypeCategory::kNumeric, 4, 2211},
+    {kRecord, "record", "record", TypeCategory::kPseudo, -1, 2287},
     {kVoid, "void", "void", TypeCategory::kPseudo, 4},
     {kUuid, "uuid", "uuid", TypeCategory::kUser, 16, 2951},
     {kJsonb, "jsonb", "jsonb", TypeCategory::kUser, -1, 3807},
@@ -75,7 +76,7 @@ constexpr const char* kUnsupportedTypeNames =
     "gtsvector index_am_handler inet int4multirange int4range int8multirange int8range internal "
     "jsonpath language_handler line lseg macaddr macaddr8 money nummultirange numrange path "
     "pg_brin_bloom_summary pg_brin_minmax_multi_summary pg_ddl_command pg_dependencies pg_lsn "
-    "pg_mcv_list pg_ndistinct pg_node_tree pg_snapshot point polygon record refcursor "
+    "pg_mcv_list pg_ndistinct pg_node_tree pg_snapshot point polygon refcursor "
     "regcollation regconfig regdictionary regoper regoperator regrole "
     "table_am_handler tid timetz trigger tsm_handler tsmultirange tsquery tsrange tstzmultirange "
     "tstzrange tsvector txid_snapshot varbit xid xml";
@@ -86,22 +87,27 @@ bool is_unsupported_type_name(std::string_view name) {
   return std::ranges::count(kNames, name.substr(name.starts_with('_') ? 1 : 0)) != 0;
 }
 
-std::vector<TypeInfo> make_enum_types() {
-  std::vector<TypeInfo> types;
-  for (std::uint32_t index = 0; index < kMaxEnumTypeCount; ++index) {
-    const TypeId id = get_enum_type(index);
-    const auto array_id = static_cast<TypeId>(get_oid(id) + 1);
-    types.push_back({id, "enum", "enum", TypeCategory::kEnum, false, 4, std::nullopt, array_id});
-    types.push_back(
-        {array_id, "_enum", "enum[]", TypeCategory::kArray, false, -1, id, std::nullopt});
-  }
-  return types;
-}
-
-[[gnu::noinline]] const TypeInfo* find_enum_type(std::uint32_t oid) {
-  static const std::vector<TypeInfo> kTypes = make_enum_types();
-  const std::uint32_t index = oid - kFirstEnumOid;
-  return index < kTypes.size() ? &kTypes[index] : nullptr;
+TypeInfo describe_user_type(TypeId id) {
+  // The scalar and the array type of each kind.
+  static constexpr auto kTemplates = std::to_array<TypeDeclaration>({
+      {kNone, "enum", "enum", TypeCategory::kEnum, 4},
+      {kNone, "_enum", "enum[]", TypeCategory::kArray, -1},
+      {kNone, "composite", "composite", TypeCategory::kComposite, -1},
+      {kNone, "_composite", "composite[]", TypeCategory::kArray, -1},
+      {kNone, "domain", "domain", TypeCategory::kUser, -1},
+      {kNone, "_domain", "domain[]", TypeCategory::kArray, -1},
+  });
+  const std::size_t array_bit = get_oid(id) % 2;
+  const TypeDeclaration& declaration =
+      kTemplates.at((2 * (static_cast<std::size_t>(get_user_type_kind(id)) - 1)) + array_bit);
+  TypeInfo info{.id = id,
+                .name = declaration.name,
+                .sql_name = declaration.sql_name,
+                .category = declaration.category,
+                .is_preferred = false,
+                .length = declaration.length};
+  (array_bit != 0 ? info.element_type : info.array_type) = static_cast<TypeId>(get_oid(id) ^ 1U);
+  return info;
 }
 
 // The declared types and their array types, indexed by OID.
@@ -120,7 +126,7 @@ class TypeTable {
   [[nodiscard]] std::span<const TypeInfo> get_types() const { return types_; }
 
   [[nodiscard]] const TypeInfo* find_type(std::uint32_t oid) const {
-    return oid < types_by_oid_.size() ? types_by_oid_[oid] : find_enum_type(oid);
+    return oid < types_by_oid_.size() ? types_by_oid_[oid] : nullptr;
   }
 
  private:
@@ -159,8 +165,9 @@ const TypeTable& get_type_table() {
 
 }  // namespace
 
-const TypeInfo& get_type_info(TypeId id) {
-  return *get_type_table().find_type(get_oid(id));
+TypeInfo get_type_info(TypeId id) {
+  const TypeInfo* type = get_type_table().find_type(get_oid(id));
+  return type != nullptr ? *type : describe_user_type(id);
 }
 
 std::span<const TypeInfo> get_all_types() {
@@ -168,8 +175,14 @@ std::span<const TypeInfo> get_all_types() {
 }
 
 std::optional<TypeId> find_type_by_oid(std::uint32_t oid) {
-  const TypeInfo* type = get_type_table().find_type(oid);
-  return type != nullptr ? std::optional(type->id) : std::nullopt;
+  const auto id = static_cast<TypeId>(oid);
+  const bool is_valid = is_user_type(id) ? get_user_type_kind(id) != UserTypeKind::kDomain
+                                         : get_type_table().find_type(oid) != nullptr;
+  return is_valid ? std::optional(id) : std::nullopt;
+}
+
+bool is_polymorphic_type(TypeId id) {
+  return get_type_info(id).category == TypeCategory::kPseudo && id != kVoid && id != kRecord;
 }
 
 Result<TypeId> find_array_type(TypeId element_type) {
@@ -186,9 +199,7 @@ Result<Type> resolve_type(std::string_view name, std::span<const std::int32_t> m
                           bool is_array) {
   const std::span<const TypeInfo> types = get_all_types();
   const auto type = std::ranges::find(types, name, &TypeInfo::name);
-  const bool is_polymorphic =
-      type != types.end() && type->category == TypeCategory::kPseudo && type->id != kVoid;
-  if (is_polymorphic || (type == types.end() && is_unsupported_type_name(name))) {
+  if (type != types.end() ? is_polymorphic_type(type->id) : is_unsupported_type_name(name)) {
     return make_error(ErrorCode::kFeatureNotSupported, "type \"{}\" is not supported", name);
   }
   if (type == types.end()) {

@@ -11,8 +11,9 @@
 namespace quorate {
 
 // Each value is the type's PostgreSQL OID. Array types without an enumerator come from
-// find_array_type, and enumerated types from types/enum_type.h.
-enum class TypeId : std::uint16_t {
+// find_array_type, and the types that a catalog defines from types/user_type.h.
+enum class TypeId : std::uint32_t {  // NOLINT(performance-enum-size): user types need 32 bits.
+  kNone = 0,
   kBool = 16,
   kBytea = 17,
   kChar = 18,  // The one-byte "char". char(n) is kBpchar.
@@ -43,6 +44,7 @@ enum class TypeId : std::uint16_t {
   kRegprocedure = 2202,  // Held as the signature.
   kRegclass = 2205,
   kRegtype = 2206,
+  kRecord = 2249,  // A row without a named type.
   kVoid = 2278,
   kUuid = 2950,
   kJsonb = 3802,
@@ -65,14 +67,30 @@ struct Type {
   TypeId id = TypeId::kUnknown;
   // Encoded as in PostgreSQL's RowDescription. An array's typmod applies to its elements.
   std::int32_t typmod = kNoTypmod;
+  // A domain, or an array of one, whose values are those of id and typmod that satisfy its
+  // constraints. Only binding and the catalog depend on it.
+  TypeId domain = TypeId::kNone;
+
+  [[nodiscard]] bool is_domain() const { return domain != TypeId::kNone; }
+  [[nodiscard]] Type get_base_type() const { return {id, typmod}; }
+  // Returns the type as SQL names it.
+  [[nodiscard]] TypeId get_declared_id() const { return is_domain() ? domain : id; }
 
   friend bool operator==(Type, Type) = default;
+};
+
+struct RecordField {
+  std::string name;
+  Type type;
+
+  bool operator==(const RecordField&) const = default;
 };
 
 // Each value is the pg_type.typcategory code.
 enum class TypeCategory : char {
   kArray = 'A',
   kBoolean = 'B',
+  kComposite = 'C',
   kDatetime = 'D',
   kEnum = 'E',
   kNumeric = 'N',
@@ -95,7 +113,7 @@ struct TypeInfo {
   std::optional<TypeId> array_type;
 };
 
-[[nodiscard]] const TypeInfo& get_type_info(TypeId id);
+[[nodiscard]] TypeInfo get_type_info(TypeId id);
 
 // Returns every built-in type, including array types and pseudo-types.
 [[nodiscard]] std::span<const TypeInfo> get_all_types();
@@ -104,7 +122,10 @@ struct TypeInfo {
   return static_cast<std::uint32_t>(id);
 }
 
+// Accepts every id of an enumerated or composite type, but none of a domain.
 [[nodiscard]] std::optional<TypeId> find_type_by_oid(std::uint32_t oid);
+
+[[nodiscard]] bool is_polymorphic_type(TypeId id);
 
 [[nodiscard]] inline bool is_array_type(TypeId id) {
   return get_type_info(id).element_type.has_value();
@@ -129,7 +150,8 @@ struct TypeInfo {
 // Includes the PostgreSQL types that are not implemented.
 [[nodiscard]] bool is_built_in_type_name(std::string_view name);
 
-// Returns the SQL spelling, such as "character varying(40)". Every enumerated type is "enum".
+// Returns the SQL spelling, such as "character varying(40)". A user type has only the name of
+// its kind, such as "enum".
 [[nodiscard]] std::string format_type(Type type);
 
 // Like format_type, but always reads back as type: "character" alone would mean character(1).

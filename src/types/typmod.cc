@@ -170,6 +170,7 @@ std::string format_typmod(Type type) {
     case TypeId::kInt8:
     case TypeId::kFloat4:
     case TypeId::kFloat8:
+    case TypeId::kRecord:
       return "";
     case TypeId::kNumeric: {
       if (type.typmod < kTypmodOffset) return "";

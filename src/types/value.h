@@ -34,6 +34,7 @@ struct SmallDecimal {
 //   string     text, varchar, char(n), name, "char", unknown, bytea, uuid (16 bytes), json, jsonb
 //   interval   interval
 //   array      every array type
+//   record     see types/record.h
 //   numeric    see types/numeric/numeric.h
 //
 // Long strings and arrays are shared between copies through a non-atomic reference count, so a

@@ -11,6 +11,7 @@
 #include "types/formats/fixed_width_format.h"
 #include "types/formats/float_format.h"
 #include "types/formats/integer_format.h"
+#include "types/formats/record_format.h"
 #include "types/json/json_format.h"
 #include "types/numeric/numeric_format.h"
 #include "types/representation.h"
@@ -106,6 +107,7 @@ Result<Value> parse_valid_text(Type type, std::string_view text, const Evaluatio
       return Value::from_string("");
     default:
 
+      if (is_record_type(type.id)) return parse_record(type.id, text, context);
       if (is_enum_type(type.id)) return parse_enum(type.id, text, context);
       return make_error(ErrorCode::kFeatureNotSupported, "cannot accept a value of type {}",
                         format_type(type));
@@ -131,6 +133,7 @@ Result<Value> read_binary(TypeId type, ByteReader& reader, const EvaluationConte
     return value;
   }
   if (type == kNumeric) return read_binary_numeric(reader);
+  if (is_record_type(type)) return read_binary_record(type, reader, context);
   if (is_array_type(type)) return read_binary_array(type, reader, context);
   if (type == kJsonb && reader.read_big_endian<char>() != kJsonbWireVersion) {
     return make_error(ErrorCode::kInvalidBinaryRepresentation, "unsupported jsonb version number");
@@ -149,7 +152,7 @@ Result<Value> apply_input_typmod(Type type, Result<Value> value) {
 
 Result<Value> parse_text(Type type, std::string_view text, const EvaluationContext& context) {
   // These types check the size of the value, which is smaller than its text.
-  const bool is_encoded = type.id == kBytea || is_array_type(type.id);
+  const bool is_encoded = type.id == kBytea || is_array_type(type.id) || is_record_type(type.id);
   TRY(is_encoded ? check_row_size(text.size()) : check_value_size(text.size()));
   TRY(validate_utf8(text));
   if (is_array_type(type.id)) return parse_array(type, text, context);
@@ -225,6 +228,7 @@ Result<void> append_text(TypeId type, const Value& value, const EvaluationContex
       }
       break;
     default:
+      if (is_record_type(type)) return append_record(RecordView(value), context, output);
       if (get_representation(type) == Representation::kArray) {
         return append_array(type, value, context, output);
       }
@@ -238,6 +242,8 @@ void append_binary(TypeId type, const Value& value, std::string& output) {
     append_fixed_width(type, value, output);
   } else if (type == kNumeric) {
     append_binary_numeric(value, output);
+  } else if (is_record_type(type)) {
+    append_binary_record(RecordView(value), output);
   } else if (is_array_type(type)) {
     append_binary_array(type, value, output);
   } else {

@@ -86,3 +86,15 @@ CREATE VIEW open_orders AS SELECT orders.id, orders.number FROM orders
 GRANT SELECT ON ALL TABLES IN SCHEMA archive TO shop;
 INSERT INTO orders (customer_id) SELECT min(id) FROM customers;
 RESET search_path;
+
+RESET search_path;
+CREATE DOMAIN weight AS numeric(6, 1) NOT NULL DEFAULT 1 CHECK (VALUE > 0);
+CREATE TYPE crate AS (gross weight, labels text[]);
+CREATE SEQUENCE seals;
+CREATE DOMAIN seal AS bigint DEFAULT nextval('seals');
+CREATE DOMAIN air_crate AS crate CHECK ((VALUE).gross < 100);
+COMMENT ON DOMAIN weight IS 'in kg';
+COMMENT ON TYPE crate IS 'packed';
+CREATE TABLE loads (seal seal, net weight, crate air_crate DEFAULT '(2,"{a b}")', spares crate[]);
+INSERT INTO loads (net, spares) VALUES (DEFAULT, '{"(3,)",NULL}'), (900, NULL);
+ALTER DOMAIN seal ADD CONSTRAINT is_new CHECK (VALUE > 1) NOT VALID;

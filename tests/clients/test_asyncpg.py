@@ -27,6 +27,20 @@ def test_values_round_trip(run_with_pool):
     run_with_pool(check_values)
 
 
+def test_composite_values_round_trip(run_with_pool):
+    async def check_values(pool):
+        await pool.execute("CREATE TYPE stop AS (number int, names text[])")
+        stop = await pool.fetchval("SELECT $1::stop", (None, ["a", None]))
+        assert dict(stop) == {"number": None, "names": ["a", None]}
+        stops = await pool.fetchval("SELECT $1::stop[]", [(1, []), None])
+        assert (tuple(stops[0]), stops[1]) == ((1, []), None)
+        assert await pool.fetchval("SELECT ROW(1, 'a', ROW(true))") == (1, "a", (True,))
+        assert (await pool.fetchval("SELECT d FROM depots d WHERE id = 1"))["id"] == 1
+        await pool.execute("DROP TYPE stop")
+
+    run_with_pool(check_values)
+
+
 def test_concurrent_statements_share_a_pool(run_with_pool):
     async def insert_parcels(pool):
         await asyncio.gather(*(

@@ -115,3 +115,15 @@ RESET search_path;
 GRANT USAGE ON SCHEMA "Old Depot" TO clerk;
 GRANT SELECT ON "Old Depot".old_parcels TO clerk;
 ALTER ROLE clerk SET search_path = public, "Old Depot";
+
+-- Domains and composite types.
+CREATE DOMAIN weight AS numeric(6, 1) NOT NULL DEFAULT 1 CHECK (VALUE > 0);
+CREATE TYPE crate AS (gross weight, labels text[]);
+CREATE SEQUENCE seals;
+CREATE DOMAIN seal AS bigint DEFAULT nextval('seals');
+CREATE DOMAIN air_crate AS crate CHECK ((VALUE).gross < 100);
+COMMENT ON DOMAIN weight IS 'in kg';
+COMMENT ON TYPE crate IS 'packed';
+CREATE TABLE loads (seal seal, net weight, crate air_crate DEFAULT '(2,"{a b}")', spares crate[]);
+INSERT INTO loads (net, spares) VALUES (DEFAULT, '{"(3,)",NULL}'), (900, NULL);
+ALTER DOMAIN seal ADD CONSTRAINT is_new CHECK (VALUE > 1) NOT VALID;

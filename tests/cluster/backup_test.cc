@@ -61,7 +61,7 @@ TEST_F(BackupTest, EveryKindOfObjectSurvives) {
       source.execute("SELECT quote_ident(relname) FROM pg_class "
                      "WHERE relkind IN ('r', 'v') AND relnamespace = 'public'::regnamespace"),
       '\n');
-  ASSERT_EQ(relations.size(), 12);
+  ASSERT_EQ(relations.size(), 13);
   for (const std::string& relation : relations) {
     expect_same_result(fmt::format("SELECT count(*) FROM public.{}", relation));
     if (relation == "no_columns") continue;
@@ -77,6 +77,9 @@ TEST_F(BackupTest, EveryKindOfObjectSurvives) {
       " ON adrelid = attrelid AND adnum = attnum WHERE NOT attisdropped ORDER BY 1, attnum, 2");
   expect_same_result(R"(TABLE "Old Depot".old_parcels)");
   expect_same_result("SELECT nspname, nspacl, obj_description(oid) FROM pg_namespace ORDER BY 1");
+  expect_same_result(
+      "SELECT typname, typnotnull, typdefault, obj_description(t.oid), pg_get_constraintdef(c.oid)"
+      " FROM pg_type t LEFT JOIN pg_constraint c ON contypid = t.oid ORDER BY 1, 5");
   expect_same_result("SELECT indexdef FROM pg_indexes ORDER BY 1");
   expect_same_result(
       "SELECT conname, convalidated, pg_get_constraintdef(oid) FROM pg_constraint ORDER BY 1");

@@ -207,7 +207,7 @@ TEST_F(ReleasedEncodingTest, OtherCatalogObjects) {
                                                              .server_key = "server"},
                                    .grants = {{.relation_id = 16384, .privilege = kDelete}}});
   expect_catalog_object("EnumSchema",
-                        EnumSchema{.id = 16391, .name = "enum", .values = {"first", "second"}});
+                        TypeSchema{.id = 16391, .name = "enum", .values = {"first", "second"}});
 }
 
 TEST_F(ReleasedEncodingTest, RowFieldsAndIndexKeys) {

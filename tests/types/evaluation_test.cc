@@ -102,6 +102,8 @@ TEST_F(EvaluationTest, RegclassUsesTheResolver) {
       return oid == 16384 ? std::optional("public.depots") : std::nullopt;
     }
     std::span<const std::string> list_enum_values(TypeId /*type*/) override { return {}; }
+    Result<std::vector<RecordField>> list_fields(TypeId /*type*/) override { return {}; }
+    Result<void> check_domain(TypeId /*domain*/, const Value& /*value*/) override { return {}; }
   } catalog;
   context_.object_names = &catalog;
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/background.h"
+#include "sql/binder/bind_record.h"
 #include "sql/binder/coercion.h"
 #include "sql/binder/collation.h"
 #include "sql/binder/extracted_calls.h"
@@ -91,12 +92,6 @@ Result<Expression> compare_rows(StatementState& state, std::string_view name, co
   return order_rows(state, name, left, right);
 }
 
-// Binds the other operand of a comparison with a row constructor.
-Result<Row> bind_other_row(const Clause& clause, const ast::Expression& operand) {
-  if (operand.is(ast::Construct::kRow)) return bind_row(clause, operand);
-  return make_unsupported_error("comparison of a row constructor with another kind of expression");
-}
-
 Result<Expression> make_distinct_test(StatementState& state, Expression left, Expression right) {
   const auto is_null_literal = [](const Expression& operand) {
     const auto* constant = operand.get_if<plan::Constant>();
@@ -107,11 +102,12 @@ Result<Expression> make_distinct_test(StatementState& state, Expression left, Ex
     return make_negation(make_expression(Construct::kIsNull, kBooleanType, std::move(left)));
   }
   const ResolvedPredicate equality = TRY(resolve_predicate("=", left.type.id, right.type.id));
+  TRY(check_record_comparison(state, left.type, right.type));
   Expression test =
       make_expression(Construct::kIsDistinct, kBooleanType, std::move(left), std::move(right));
   TRY(coerce_compared_value(state, test.operands[0], equality.left_type));
   TRY(coerce_compared_value(state, test.operands[1], equality.right_type));
-  if (get_equality(equality.predicate) == nullptr) {
+  if (get_equality(equality.predicate) == nullptr && !is_record_type(equality.left_type)) {
     TRY(check_comparable(TRY(coerce_to_common_type(state, test.operands, "IS DISTINCT FROM")).id));
   }
   return test;
@@ -126,7 +122,7 @@ std::optional<Type> find_list_type(const Expression& subject,
     types.push_back(value.type);
   }
   const Result<Type> type = select_common_type(types, "IN");
-  if (!type || !find_array_type(type->id)) return std::nullopt;
+  if (!type || type->id == TypeId::kRecord || !find_array_type(type->id)) return std::nullopt;
   return Type{type->id};
 }
 
@@ -261,35 +257,32 @@ void sort_constant_array(plan::ArrayComparison& comparison, Expression& array) {
 
 Result<Row> bind_row(const Clause& clause, const ast::Expression& operand) {
   if (!operand.is(ast::Construct::kRow)) return bind_expressions(clause, std::span(&operand, 1));
-  Row row;
-  for (const ast::Expression& element : operand.operands) {
-    const auto* reference = std::get_if<ast::ColumnReference>(&element.node);
-    if (reference == nullptr || !reference->column.empty()) {
-      row.push_back(TRY(bind_expression(clause, element)));
-      continue;
-    }
-    if (!clause.allows_subqueries_and_parameters) {
-      return make_unsupported_error(fmt::format("a whole-row reference in {}", clause.name));
-    }
-    for (const ScopeColumn& column : TRY(expand_star(clause.scope, *reference))) {
-      if (!column.fields.empty()) return make_unsupported_error("a value of type record");
-      clause.state.record_column_use(column.slot);
-      row.push_back(TRY(clause.state.copy_expression(column.make_reference())));
-    }
-  }
+  Row row = TRY(bind_row_elements(clause, operand.operands));
   if (row.empty()) return make_unsupported_error("an empty row constructor");
   return row;
 }
 
 Result<Expression> bind_row_comparison(const Clause& clause, std::string_view operator_name,
                                        const ast::Expression& left, const ast::Expression& right) {
+  if (std::holds_alternative<ast::Subquery>(right.node) &&
+      std::get<ast::Subquery>(right.node).kind == ast::Subquery::Kind::kScalar) {
+    return make_unsupported_error("comparison of a row constructor with a subquery");
+  }
+  if (!right.is(ast::Construct::kRow)) {
+    Expression record = TRY(bind_expression(clause, left));
+    return make_operator(clause.state, operator_name, std::move(record),
+                         TRY(bind_expression(clause, right)));
+  }
   const Row left_row = TRY(bind_row(clause, left));
-  return compare_rows(clause.state, operator_name, left_row, TRY(bind_other_row(clause, right)));
+  return compare_rows(clause.state, operator_name, left_row, TRY(bind_row(clause, right)));
 }
 
 Result<Expression> bind_null_test(const Clause& clause, const ast::Expression& operand,
                                   bool is_negated) {
   Row terms = TRY(bind_row(clause, operand));
+  if (!operand.is(ast::Construct::kRow) && is_record_type(terms[0].type.id)) {
+    return make_record_null_test(std::move(terms[0]), is_negated);
+  }
   for (Expression& term : terms) {
     term = make_expression(Construct::kIsNull, kBooleanType, std::move(term));
     if (is_negated) term = make_negation(std::move(term));
@@ -299,10 +292,13 @@ Result<Expression> bind_null_test(const Clause& clause, const ast::Expression& o
 
 Result<Expression> bind_distinct_test(const Clause& clause, const ast::Expression& left,
                                       const ast::Expression& right) {
+  if (!left.is(ast::Construct::kRow) || !right.is(ast::Construct::kRow)) {
+    Expression left_value = TRY(bind_expression(clause, left));
+    return make_distinct_test(clause.state, std::move(left_value),
+                              TRY(bind_expression(clause, right)));
+  }
   Row terms = TRY(bind_row(clause, left));
-  Row right_row = left.is(ast::Construct::kRow)
-                      ? TRY(bind_other_row(clause, right))
-                      : TRY(bind_expressions(clause, std::span(&right, 1)));
+  Row right_row = TRY(bind_row(clause, right));
   TRY(check_row_sizes(terms, right_row));
   for (std::size_t index = 0; index < terms.size(); ++index) {
     terms[index] =
@@ -325,7 +321,9 @@ Result<Expression> bind_in_list(const Clause& clause, const ast::Expression& sub
   std::vector<Expression> terms;
   for (const ast::Expression& element : list) {
     terms.push_back(
-        TRY(compare_rows(clause.state, "=", subject_row, TRY(bind_other_row(clause, element)))));
+        TRY(element.is(ast::Construct::kRow)
+                ? compare_rows(clause.state, "=", subject_row, TRY(bind_row(clause, element)))
+                : bind_row_comparison(clause, "=", subject, element)));
     TRY(check_returns_no_set(clause, terms.back(), "IN"));
   }
   return combine_terms(Construct::kOr, std::move(terms));
@@ -344,7 +342,8 @@ Result<Expression> bind_between(const Clause& clause, std::span<const ast::Expre
 }
 
 Result<Expression> make_array(Type element_type, std::vector<Expression> elements) {
-  const Type type{TRY(find_array_type(element_type.id)), element_type.typmod};
+  const Type type{TRY(find_array_type(element_type.id)),
+                  element_type.id == TypeId::kRecord ? kNoTypmod : element_type.typmod};
   std::vector<Value> values;
   for (const Expression& element : elements) {
     const auto* constant = element.get_if<plan::Constant>();
@@ -367,6 +366,7 @@ Result<Expression> make_array_comparison(StatementState& state, const ast::Array
   const TypeId element_type = get_type_info(array.type.id).element_type.value_or(TypeId::kUnknown);
   ResolvedPredicate resolved =
       TRY(resolve_predicate(syntax.operator_name, value.type.id, element_type));
+  TRY(check_record_comparison(state, value.type, array.type));
   TRY(coerce_compared_value(state, value, resolved.left_type));
   if (resolved.right_type != element_type) {
     TRY(coerce_compared_value(state, array, TRY(find_array_type(resolved.right_type))));

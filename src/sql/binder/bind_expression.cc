@@ -5,10 +5,12 @@
 
 #include "sql/binder/bind_comparison.h"
 #include "sql/binder/bind_function.h"
+#include "sql/binder/bind_record.h"
 #include "sql/binder/bind_subquery.h"
 #include "sql/binder/binder.h"
 #include "sql/binder/coercion.h"
 #include "sql/binder/column_tracing.h"
+#include "sql/catalog/object_names.h"
 #include "sql/parser/literal_scanner.h"
 #include "types/enum_type.h"
 #include "types/wire_format.h"
@@ -69,8 +71,10 @@ class ExpressionBinder {
   }
 
   Result<Expression> operator()(const ast::ColumnReference& reference) const {
+    if (const ScopeTable* table = find_whole_row(clause_.scope, reference)) {
+      if (!table->is_scalar) return bind_whole_row(clause_, *table);
+    }
     const ScopeColumn& column = *TRY(resolve_column(clause_.scope, reference));
-    if (!column.fields.empty()) return make_unsupported_error("a value of type record");
     state_.record_reference(reference, column.slot);
     trace_column_reference(state_, clause_.scope, position_, {&column, 1});
     return column.make_reference();
@@ -86,8 +90,12 @@ class ExpressionBinder {
     std::vector<Type>& types = state_.plan.parameter_types;
     if (index >= types.size()) types.resize(index + 1);
     const bool is_untyped = parameter.is_literal && types[index].id == TypeId::kText;
-    return make_expression(plan::ParameterReference{index, parameter.is_literal},
-                           is_untyped ? Type{TypeId::kUnknown} : types[index]);
+    const Type type = is_untyped ? Type{TypeId::kUnknown} : types[index];
+    Expression reference = make_expression(plan::ParameterReference{index, parameter.is_literal},
+                                           type.get_base_type());
+    // The value was read as the base type.
+    if (type.is_domain()) return coerce_expression(state_, std::move(reference), type);
+    return reference;
   }
 
   Result<Expression> operator()(const ast::OperatorCall& call) const {
@@ -116,8 +124,10 @@ class ExpressionBinder {
   Result<Expression> operator()(const ast::Cast& cast) const {
     const Type type =
         TRY(locate_error(cast.type.position, resolve_type_name(state_.context, cast.type)));
-    if (state_.trace != nullptr && is_enum_or_enum_array(type.id)) {
-      const ObjectId id = state_.context.catalog->find_enum(get_scalar_type(type.id))->id;
+    if (state_.trace != nullptr && is_user_type(type.get_declared_id())) {
+      TRY(check_not_row_type(*state_.context.catalog, type.id));
+      const ObjectId id =
+          get_object_id(*state_.context.catalog->find_type_object(type.get_declared_id()));
       state_.trace->named_objects.push_back(id);
       if (state_.current_view == nullptr) {
         state_.trace->namespace_names[cast.type.position] =
@@ -148,11 +158,9 @@ class ExpressionBinder {
   }
 
   Result<Expression> operator()(const ast::FieldSelection& selection) const {
-    const std::vector<ScopeColumn> fields = TRY(bind_columns(clause_, operands_[0]));
-    if (fields.size() < 2) return make_unsupported_error("field selection from this expression");
-    const auto field = std::ranges::find(fields, selection.name, &ScopeColumn::name);
-    if (field != fields.end()) return field->make_reference();
-    return make_error(ErrorCode::kUndefinedColumn, "record has no field \"{}\"", selection.name);
+    if (selection.name.empty())
+      return make_unsupported_error("(record).* outside a select list or row constructor");
+    return select_field(state_, TRY(bind_expression(clause_, operands_[0])), selection.name);
   }
 
   Result<Expression> operator()(ast::Construct construct) const {
@@ -204,7 +212,7 @@ class ExpressionBinder {
       case kRow:
         break;
     }
-    return make_unsupported_error("a row constructor outside a comparison");
+    return bind_row_constructor(clause_, operands_);
   }
 
  private:
@@ -437,20 +445,6 @@ Result<Expression> share_subject(
   Expression body = TRY(make_body(make_expression(Construct::kSubject, subject.type)));
   const Type type = body.type;
   return make_expression(Construct::kLet, type, std::move(subject), std::move(body));
-}
-
-Result<std::vector<ScopeColumn>> bind_columns(const Clause& clause,
-                                              const ast::Expression& expression) {
-  if (const auto* reference = std::get_if<ast::ColumnReference>(&expression.node)) {
-    const ScopeColumn& column = *TRY(resolve_column(clause.scope, *reference));
-    clause.state.record_reference(*reference,
-                                  column.fields.empty() ? column.slot : column.fields[0].slot);
-    trace_column_reference(clause.state, clause.scope, expression.position, {&column, 1});
-    return column.fields.empty() ? std::vector{column} : column.fields;
-  }
-  const auto* call = std::get_if<ast::FunctionCall>(&expression.node);
-  if (call == nullptr || !is_set_function_name(call->name.name)) return std::vector<ScopeColumn>();
-  return extract_set_function(clause, *call, expression.operands);
 }
 
 }  // namespace quorate::binder

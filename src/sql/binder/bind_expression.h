@@ -54,9 +54,4 @@ Result<std::optional<Expression>> bind_row_count(const Clause& clause,
 Result<Expression> share_subject(
     Expression subject, absl::FunctionRef<Result<Expression>(const Expression&)> make_body);
 
-// Binds a column reference or a set-returning call, the only expressions that can be records, and
-// returns its one column or its several fields. Returns nothing for any other expression.
-Result<std::vector<ScopeColumn>> bind_columns(const Clause& clause,
-                                              const ast::Expression& expression);
-
 }  // namespace quorate::binder

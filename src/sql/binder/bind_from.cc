@@ -5,6 +5,7 @@
 #include "sql/binder/bind_function.h"
 #include "sql/binder/bind_index.h"
 #include "sql/binder/bind_join.h"
+#include "sql/binder/bind_record.h"
 #include "sql/binder/coercion.h"
 #include "sql/binder/collation.h"
 #include "sql/binder/column_name.h"
@@ -132,7 +133,24 @@ class FromBinder {
     if (has_volatile_expression(result.root) && get_outer_slots(result.root).empty()) {
       result.root = materialize_rows(std::move(result.root), result.tables[0]);
     }
-    return result;
+    return expand_record_columns(std::move(result));
+  }
+
+  // A function in FROM that returns a record has one column for each field.
+  Result<BoundFrom> expand_record_columns(BoundFrom function) {
+    const ScopeTable& table = function.tables[0];
+    const auto is_record = [](const ScopeColumn& column) { return is_record_type(column.type.id); };
+    if (std::ranges::none_of(table.columns, is_record)) return function;
+    BoundQuery query{.root = std::move(function.root), .first_slot = function.first_slot};
+    for (const ScopeColumn& column : table.columns) {
+      if (is_record(column)) {
+        std::ranges::move(TRY(expand_fields(state_, column.make_reference())),
+                          std::back_inserter(query.columns));
+      } else {
+        query.columns.push_back({column.name, column.make_reference()});
+      }
+    }
+    return make_derived_table(state_, std::move(query), table.name);
   }
 
   // Makes root a common table, so that it is evaluated once however often it is restarted.
@@ -347,6 +365,7 @@ class FromBinder {
     result->tables[0].later_columns.assign(all_columns.begin() + std::ssize(columns),
                                            all_columns.end());
     result->tables[0].row_type = view.columns;
+    result->tables[0].relation_id = view.id;
     if (can_hide_rows(result->root)) {
       result->root = make_node(plan::Project{.is_security_barrier = true}, std::move(result->root));
     }
@@ -433,9 +452,7 @@ Result<BoundFrom> make_derived_table(StatementState& state, BoundQuery query, st
   std::vector<plan::Assignment> assignments;
   plan::SlotSet used_slots;
   for (OutputColumn& output : query.columns) {
-    ScopeColumn& column = table.columns.emplace_back(
-        ScopeColumn{.name = std::move(output.name), .fields = std::move(output.fields)});
-    if (!column.fields.empty()) continue;
+    ScopeColumn& column = table.columns.emplace_back(ScopeColumn{.name = std::move(output.name)});
     TRY(resolve_unknown_type(state, output.value));
     column.type = output.value.type;
     column.collation = derive_column_collation(output.value);

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "sql/binder/bind_whole_row.h"
+#include "sql/binder/bind_record.h"
 #include "sql/binder/bind_window.h"
 #include "sql/binder/coercion.h"
 #include "sql/binder/collation.h"
@@ -70,11 +70,12 @@ Result<Expression> make_scalar_call(StatementState& state, const std::string& na
     return coerce_expression(state, TRY(make_scalar_call(state, "now", {})), {*type},
                              CastContext::kExplicit);
   }
-  // Any other function would receive the argument as text.
-  if (name == "pg_typeof" && arguments.size() == 1 && arguments[0].type.id == TypeId::kUnknown &&
-      arguments[0].get_if<plan::Constant>() != nullptr) {
-    return make_expression(plan::Constant{Value::from_integer(get_oid(TypeId::kUnknown))},
-                           {TypeId::kRegtype});
+  // Any other function would receive the argument as text, or as the base type of its domain.
+  if (name == "pg_typeof" && arguments.size() == 1 &&
+      (arguments[0].type.is_domain() || arguments[0].get_if<plan::Constant>() != nullptr)) {
+    return make_expression(
+        plan::Constant{Value::from_integer(get_oid(arguments[0].type.get_declared_id()))},
+        {TypeId::kRegtype});
   }
   Result<Function> function = resolve_function(name, get_type_ids(arguments));
   if (function) return make_call(state, name, std::move(*function), std::move(arguments));
@@ -90,25 +91,6 @@ Result<Expression> make_scalar_call(StatementState& state, const std::string& na
     return coerce_expression(state, std::move(arguments[0]), *type, CastContext::kExplicit);
   }
   return Failure(std::move(function.error()));
-}
-
-struct CallArguments {
-  std::vector<Expression> values;
-  // One of them was a whole-row reference, and is now json.
-  bool has_whole_row = false;
-};
-
-Result<CallArguments> bind_arguments(const Clause& clause, const ast::FunctionCall& call,
-                                     std::span<const ast::Expression> arguments) {
-  CallArguments result;
-  for (const ast::Expression& argument : arguments) {
-    // Unlike records, json values cannot be compared for DISTINCT.
-    std::optional<Expression> row;
-    if (!call.is_distinct) row = TRY(bind_whole_row(clause, call.name.name, argument));
-    result.has_whole_row |= row.has_value();
-    result.values.push_back(row ? std::move(*row) : TRY(bind_expression(clause, argument)));
-  }
-  return result;
 }
 
 plan::SlotSet get_input_slots(const plan::AggregateCall& call, bool is_ordered_set) {
@@ -268,11 +250,9 @@ Result<void> bind_sort_items(const Clause& clause, std::span<const ast::SortItem
 
 Result<plan::AggregateCall> bind_aggregate_call(const Clause& clause, const ast::FunctionCall& call,
                                                 std::span<const ast::Expression> arguments) {
-  auto [values, has_whole_row] = TRY(bind_arguments(clause, call, arguments));
-  plan::AggregateCall result{
-      .name = has_whole_row && call.name.name == "json_agg" ? "_json_agg_rows" : call.name.name,
-      .arguments = std::move(values),
-      .is_distinct = call.is_distinct};
+  plan::AggregateCall result{.name = call.name.name,
+                             .arguments = TRY(bind_expressions(clause, arguments)),
+                             .is_distinct = call.is_distinct};
   result.aggregate = TRY(resolve_aggregate(result.name, get_type_ids(result.arguments)));
   if (arguments.empty() && !call.has_star) {
     return make_error(ErrorCode::kWrongObjectType, "{0}() must be written {0}(*)", result.name);
@@ -352,13 +332,16 @@ Result<Expression> bind_function_call(const Clause& clause, const ast::FunctionC
   }
   if (is_set_function_name(name)) {
     const std::vector<ScopeColumn> columns = TRY(extract_set_function(clause, call, arguments));
-    if (columns.size() > 1) return make_unsupported_error("a value of type record");
-    return columns[0].make_reference();
+    if (columns.size() == 1) return columns[0].make_reference();
+    std::vector<OutputColumn> fields;
+    fields.reserve(columns.size());
+    for (const ScopeColumn& column : columns) {
+      fields.push_back({column.name, column.make_reference()});
+    }
+    return make_record_constructor(clause.state, std::move(fields));
   }
-  auto [values, has_whole_row] = TRY(bind_arguments(clause, call, arguments));
-  Expression result = TRY(
-      make_scalar_call(clause.state, has_whole_row && name == "row_to_json" ? "_row_to_json" : name,
-                       std::move(values)));
+  Expression result =
+      TRY(make_scalar_call(clause.state, name, TRY(bind_expressions(clause, arguments))));
   TRY(check_plain_call(call));
   return result;
 }

@@ -39,7 +39,6 @@ Result<Expression> take_using_column(const StatementState& state, const std::str
                       match_count, name);
   }
   const auto column = std::ranges::find(columns, name, &ScopeColumn::name);
-  if (!column->fields.empty()) return make_unsupported_error("a value of type record");
   state.record_column_use(column->slot);
   Expression reference = column->make_reference();
   columns.erase(column);

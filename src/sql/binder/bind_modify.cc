@@ -163,7 +163,6 @@ class InsertBinder {
     const auto* values = std::get_if<ast::Values>(&insert_.source->body);
     if (values != nullptr && insert_.source->has_only_body()) return bind_values(*values);
     BoundQuery query = TRY(bind_query(state_, outer_, *insert_.source));
-    TRY(check_scalar_columns(query));
     const std::vector<std::uint16_t> columns = TRY(resolve_columns(query.columns.size()));
     for (std::size_t index = 0; index < columns.size(); ++index) {
       row_.assign_column(columns[index],

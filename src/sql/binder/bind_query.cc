@@ -96,15 +96,7 @@ Result<BoundQuery> bind_query(StatementState& state, const Scope& outer, const a
   });
 }
 
-Result<void> check_scalar_columns(const BoundQuery& query) {
-  for (const OutputColumn& column : query.columns) {
-    if (!column.fields.empty()) return make_unsupported_error("a value of type record");
-  }
-  return {};
-}
-
 Result<plan::Query> finish_query(StatementState& state, BoundQuery query) {
-  TRY(check_scalar_columns(query));
   plan::Query result{.root = std::move(query.root)};
   result.outputs.reserve(query.columns.size());
   for (OutputColumn& column : query.columns) {
@@ -139,8 +131,6 @@ Result<BoundQuery> make_set_operation(StatementState& state, const ast::SetOpera
                                       BoundQuery left, BoundQuery right) {
   const std::string_view name = get_operator_name(syntax.set_operator);
   const bool is_union = syntax.set_operator == ast::SetOperator::kUnion;
-  TRY(check_scalar_columns(left));
-  TRY(check_scalar_columns(right));
   if (left.columns.size() != right.columns.size()) {
     return make_error(ErrorCode::kSyntaxError, "the queries of {} have {} and {} columns", name,
                       left.columns.size(), right.columns.size());

@@ -14,8 +14,6 @@ struct OutputColumn {
   std::string name;
   // A literal or parameter can still be untyped, so that INSERT and UNION can choose its type.
   Expression value;
-  // See ScopeColumn::fields.
-  std::vector<ScopeColumn> fields{};
 };
 
 struct BoundQuery {
@@ -35,9 +33,6 @@ struct QueryOptions {
 
 Result<BoundQuery> bind_query(StatementState& state, const Scope& outer, const ast::Query& query,
                               const QueryOptions& options = {});
-
-// Fails if a column is a record.
-Result<void> check_scalar_columns(const BoundQuery& query);
 
 // Gives every column a type.
 Result<plan::Query> finish_query(StatementState& state, BoundQuery query);

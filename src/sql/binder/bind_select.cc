@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "sql/binder/bind_function.h"
+#include "sql/binder/bind_record.h"
 #include "sql/binder/binder.h"
 #include "sql/binder/coercion.h"
 #include "sql/binder/column_name.h"
@@ -24,8 +25,7 @@ Failure make_column_limit_error() {
 OutputColumn make_output_column(ScopeColumn column, int position) {
   Expression value = column.make_reference();
   value.position = position;
-  if (!column.fields.empty()) value = {};
-  return {std::move(column.name), std::move(value), std::move(column.fields)};
+  return {std::move(column.name), std::move(value)};
 }
 
 Result<void> append_select_item(const Clause& clause, const ast::SelectItem& item,
@@ -41,15 +41,13 @@ Result<void> append_select_item(const Clause& clause, const ast::SelectItem& ite
     }
     return {};
   }
-  OutputColumn output;
-  std::vector<ScopeColumn> columns = TRY(bind_columns(clause, expression));
-  if (columns.empty()) {
-    output.value = TRY(bind_expression(clause, expression));
-  } else if (columns.size() == 1) {
-    output = make_output_column(std::move(columns[0]), expression.position);
-  } else {
-    output.fields = std::move(columns);
+  if (is_field_wildcard(expression)) {
+    plan::append_elements(
+        TRY(expand_fields(clause.state, TRY(bind_expression(clause, expression.operands[0])))),
+        outputs);
+    return {};
   }
+  OutputColumn output{.value = TRY(bind_expression(clause, expression))};
   output.name =
       item.alias.empty() ? choose_column_name(expression, clause.state.subquery_names) : item.alias;
   outputs.push_back(std::move(output));
@@ -162,8 +160,7 @@ class SelectBinder {
       // A grouping set can have a column without its cast.
       const bool has_matching_type =
           !has_grouping_sets() || targets_[index].value.type.id == value.type.id;
-      if (targets_[index].fields.empty() && has_matching_type &&
-          calls_.is_same_expression(targets_[index].value, value)) {
+      if (has_matching_type && calls_.is_same_expression(targets_[index].value, value)) {
         calls_.remove_calls_since(next_slot);
         TRY(check_key(index));
         return index;
@@ -176,7 +173,6 @@ class SelectBinder {
 
   Result<void> check_key(std::size_t target_index) {
     OutputColumn& target = targets_[target_index];
-    if (!target.fields.empty()) return make_unsupported_error("a value of type record");
     TRY(resolve_unknown_type(state_, target.value));
     return check_comparable(target.value.type.id);
   }
@@ -326,10 +322,6 @@ class SelectBinder {
   Result<void> rewrite_grouped_expressions(GroupingRewriter& rewriter) {
     for (OutputColumn& target : targets_) {
       TRY(rewriter.rewrite_expression(target.value));
-      for (const ScopeColumn& field : target.fields) {
-        Expression reference = field.make_reference();
-        TRY(rewriter.rewrite_expression(reference));
-      }
     }
     TRY(rewriter.rewrite_expressions(having_));
     for (plan::SetFunctionCall& call : calls_.set_functions) {

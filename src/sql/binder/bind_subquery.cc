@@ -4,6 +4,7 @@
 
 #include "sql/binder/bind_comparison.h"
 #include "sql/binder/bind_query.h"
+#include "sql/binder/bind_record.h"
 #include "sql/binder/binder.h"
 #include "sql/binder/coercion.h"
 #include "sql/binder/collation.h"
@@ -99,6 +100,7 @@ Result<Expression> bind_quantified_comparison(const Clause& clause, const ast::S
     Expression& value = values[index];
     Expression& output = subquery.query.outputs[index];
     ResolvedPredicate resolved = TRY(resolve_predicate(name, value.type.id, output.type.id));
+    TRY(check_record_comparison(clause.state, value.type, output.type));
     TRY(coerce_compared_value(clause.state, value, resolved.left_type));
     TRY(coerce_compared_value(clause.state, output, resolved.right_type));
     apply_collation(std::max(derive_collation(value), derive_column_collation(output)),

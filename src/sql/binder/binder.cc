@@ -40,7 +40,10 @@ Result<Plan> bind_statement(const ast::Query& query, StatementContext& context,
   plan.columns.reserve(bound.columns.size());
   for (binder::OutputColumn& column : bound.columns) {
     TRY(resolve_unknown_type(state, column.value));
-    plan.columns.push_back({std::move(column.name), column.value.type});
+    // The typmod of a record has a meaning only within the statement.
+    const Type type = column.value.type;
+    plan.columns.push_back({std::move(column.name),
+                            get_scalar_type(type.id) == TypeId::kRecord ? Type{type.id} : type});
   }
   plan.query = TRY(finish_query(state, std::move(bound)));
   TRY(check_parameter_types(plan.parameter_types));
@@ -48,12 +51,13 @@ Result<Plan> bind_statement(const ast::Query& query, StatementContext& context,
 }
 
 Result<Type> resolve_type_name(const StatementContext& context, const ast::TypeName& name) {
-  // An enumerated type keeps its name if a later release adds a built-in type with the same one.
-  if (is_built_in_type_name(name.name) && context.catalog->find_enum("", name.name) == nullptr)
+  // A user type keeps its name if a later release adds a built-in type with the same one.
+  if (is_built_in_type_name(name.name) &&
+      context.catalog->find_type_schema("", name.name) == nullptr)
     return resolve_type(name.name, name.modifiers, name.is_array);
   const TypeId type = TRY(resolve_user_type(*context.catalog, name.schema, name.name,
                                             context.get_search_path(), name.is_array));
-  if (name.modifiers.empty()) return Type{type};
+  if (name.modifiers.empty()) return context.catalog->get_declared_type(type);
   return make_error(ErrorCode::kSyntaxError, R"(type "{}" takes no modifier)", name.name);
 }
 

@@ -45,7 +45,7 @@ struct BindingTrace {
   bool is_upgrade_test = false;
 
   std::vector<RelationName> relation_names;
-  // By position, the namespaces of those relations, and of enumerated types outside such views.
+  // By position, the namespaces of those relations, and of user types outside such views.
   std::map<int, std::string> namespace_names;
   // The uses of stored tables.
   std::vector<Table> tables;
@@ -54,12 +54,12 @@ struct BindingTrace {
   // By position, the qualified names of the columns that each name and wildcard outside such views
   // stands for.
   std::map<int, std::string> column_references;
-  // The relations, enumerated types and schemas that regclass, regtype and regnamespace literals
-  // name, and the enumerated types of casts.
+  // The relations, user types and schemas that regclass, regtype and regnamespace literals
+  // name, and the user types of casts.
   std::vector<ObjectId> named_objects;
   // By position, the name of each type that widens_null_if has given to a call.
   std::map<int, std::string> widened_calls;
-  // The column names that whole-row references turn into JSON keys.
+  // The field names of whole-row references, which can become JSON keys.
   std::vector<std::string> json_keys;
   // By position in the statement.
   std::map<int, Literal> literals;

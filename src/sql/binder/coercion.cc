@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "sql/binder/bind_record.h"
 #include "sql/binder/collation.h"
+#include "sql/catalog/object_names.h"
 #include "types/array.h"
 #include "types/comparison.h"
 #include "types/enum_type.h"
@@ -84,31 +86,31 @@ Result<void> infer_parameter_type(StatementState& state, plan::ParameterReferenc
 }
 
 // Appends the objects that value names to BindingTrace::named_objects.
-void trace_named_objects(StatementState& state, TypeId type, const Value& value) {
-  if (value.is_null()) return;
+Result<void> trace_named_objects(StatementState& state, TypeId type, const Value& value) {
+  if (value.is_null()) return {};
   std::vector<ObjectId>& ids = state.trace->named_objects;
   if (is_array_type(type)) {
     for (const Value& element : value.get_array()) {
-      trace_named_objects(state, get_element_type(type), element);
+      TRY(trace_named_objects(state, get_element_type(type), element));
     }
   } else if (type == TypeId::kRegclass ||
              (type == TypeId::kRegnamespace && !is_system_namespace(value.get_integer()))) {
     ids.push_back(value.get_integer());
   } else if (type == TypeId::kRegtype) {
     const auto named_type = static_cast<TypeId>(value.get_integer());
-    const EnumSchema* schema = is_enum_or_enum_array(named_type)
-                                   ? state.context.catalog->find_enum(get_scalar_type(named_type))
-                                   : nullptr;
-    if (schema != nullptr) ids.push_back(schema->id);
+    TRY(check_not_row_type(*state.context.catalog, named_type));
+    if (const CatalogObject* object = state.context.catalog->find_type_object(named_type))
+      ids.push_back(get_object_id(*object));
   }
+  return {};
 }
 
-void trace_literal(StatementState& state, int position, Type type, const Value& value,
-                   bool depends_on_session) {
-  if (state.trace == nullptr || value.is_null()) return;
+Result<void> trace_literal(StatementState& state, int position, Type type, const Value& value,
+                           bool depends_on_session) {
+  if (state.trace == nullptr || value.is_null()) return {};
   const std::size_t object_count = state.trace->named_objects.size();
-  trace_named_objects(state, type.id, value);
-  if (state.current_view != nullptr || position == 0) return;
+  TRY(trace_named_objects(state, type.id, value));
+  if (state.current_view != nullptr || position == 0) return {};
   BindingTrace::Literal& literal = state.trace->literals[position] = {.type = type};
   if (type.id == TypeId::kRegclass) literal.relation_id = value.get_integer();
   if (type.id == TypeId::kRegtype) literal.named_type = static_cast<TypeId>(value.get_integer());
@@ -121,6 +123,7 @@ void trace_literal(StatementState& state, int position, Type type, const Value& 
     const StoredSqlScope scope(state.context);
     literal.absolute_text = format_value(type.id, value, state.context.evaluation);
   }
+  return {};
 }
 
 // Converts an untyped literal now, as PostgreSQL does, so that 'today' in a prepared statement is
@@ -134,11 +137,11 @@ Result<Value> convert_literal(StatementState& state, const Value& literal, int p
       !is_object_name && cast.get_volatility() != Volatility::kImmutable && !literal.is_null();
   // A stored literal keeps the digits that the precision of type rounds, because type can change.
   const bool is_rounded = state.trace != nullptr && depends_on_session && type.typmod != kNoTypmod;
-  trace_literal(state, position, type,
-                is_rounded
-                    ? TRY(parse_text({type.id}, literal.get_string(), state.context.evaluation))
-                    : value,
-                depends_on_session);
+  TRY(trace_literal(state, position, type,
+                    is_rounded
+                        ? TRY(parse_text({type.id}, literal.get_string(), state.context.evaluation))
+                        : value,
+                    depends_on_session));
   return value;
 }
 
@@ -157,6 +160,9 @@ void hoist_literal_cast(Plan& plan, Expression& expression, Cast& cast, Type tar
 
 Result<Expression> apply_cast(StatementState& state, Expression expression, Type target,
                               CastContext cast_context) {
+  if (can_convert_fields(expression, target.id)) {
+    return convert_fields(state, std::move(expression), target.id, cast_context);
+  }
   std::optional<Cast> cast = find_cast(expression.type, target, cast_context);
   if (!cast) {
     return make_error(ErrorCode::kCannotCoerce, "cannot cast type {} to {}",
@@ -174,6 +180,28 @@ Result<Expression> apply_cast(StatementState& state, Expression expression, Type
     expression = apply_conversion(state, std::move(step), std::move(expression));
   }
   expression.type = target;
+  return expression;
+}
+
+Result<Value> check_domain(const Call& call) {
+  TRY(call.context.object_names->check_domain(call.signature.result_type.domain,
+                                              call.arguments[0]));
+  return call.arguments[0];
+}
+
+// An assignment or explicit cast checks even a value that already has the domain, because an outer
+// join or an empty subquery can have made it NULL.
+Result<Expression> coerce_to_domain(StatementState& state, Expression expression, Type domain,
+                                    CastContext cast_context) {
+  const auto* call = expression.get_if<plan::FunctionCall>();
+  const bool is_checked = call != nullptr && call->function->implementation == check_domain;
+  if (expression.type == domain && (is_checked || cast_context == CastContext::kImplicit))
+    return expression;
+  const int position = expression.position;
+  expression = apply_conversion(
+      state, {{{domain.id}, domain}, check_domain, /*is_strict=*/false, Volatility::kStable},
+      TRY(coerce_expression(state, std::move(expression), domain.get_base_type(), cast_context)));
+  expression.position = position;
   return expression;
 }
 
@@ -206,6 +234,9 @@ std::vector<TypeId> get_type_ids(std::span<const Expression> expressions) {
 
 Result<Expression> coerce_expression(StatementState& state, Expression expression, Type target,
                                      CastContext cast_context) {
+  if (target.is_domain())
+    return coerce_to_domain(state, std::move(expression), target, cast_context);
+  expression.type = expression.type.get_base_type();
   const int position = expression.position;
   const auto* parameter = expression.get_if<plan::ParameterReference>();
   if (parameter != nullptr && !parameter->is_literal && expression.type.id == TypeId::kUnknown) {
@@ -225,7 +256,8 @@ Result<Expression> coerce_expression(StatementState& state, Expression expressio
 
 Result<Expression> coerce_assignment(StatementState& state, Expression expression, Type target,
                                      std::string_view subject) {
-  if (!can_cast(expression.type.id, target.id, CastContext::kAssignment)) {
+  if (!can_cast(expression.type.id, target.id, CastContext::kAssignment) &&
+      !can_convert_fields(expression, target.id)) {
     return locate_error(
         expression.position,
         make_error(ErrorCode::kDatatypeMismatch, "{} has type {}, but the expression has type {}",
@@ -297,6 +329,9 @@ Result<Expression> make_call(StatementState& state, std::string name, Function f
 Result<Expression> make_operator(StatementState& state, std::string_view name,
                                  std::vector<Expression> operands) {
   Function function = TRY(resolve_operator(name, get_type_ids(operands)));
+  if (operands.size() == 2 && is_record_type(function.argument_types[0])) {
+    TRY(check_record_comparison(state, operands[0].type, operands[1].type));
+  }
   const std::optional<plan::Comparison> comparison = find_comparison(name, function);
   if (!comparison) {
     return make_call(state, std::string(name), std::move(function), std::move(operands));

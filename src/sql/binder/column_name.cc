@@ -62,6 +62,8 @@ struct NameVisitor {
         return {"least", false};
       case ast::Construct::kArray:
         return {"array", false};
+      case ast::Construct::kRow:
+        return {"row", false};
       case ast::Construct::kSubscript:
       case ast::Construct::kSlice:
       case ast::Construct::kCollate:

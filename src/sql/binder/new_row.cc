@@ -63,11 +63,12 @@ Result<Expression> NewRowBuilder::bind_stored_expression(const Scope& scope, std
 
 Result<Expression> NewRowBuilder::bind_default(std::size_t column_index) {
   const ColumnSchema& column = table_.columns[column_index];
-  if (column.default_sql.empty()) return plan::make_expression(plan::Constant{}, column.type);
+  const std::string_view sql = state_.context.catalog->get_default_sql(column);
+  if (sql.empty()) return plan::make_expression(plan::Constant{}, column.type);
   defaults_.resize(table_.columns.size());
   std::optional<Expression>& value = defaults_[column_index];
   if (!value) {
-    value = TRY(bind_stored_expression(Scope(), column.default_sql, column.type));
+    value = TRY(bind_stored_expression(Scope(), sql, column.type));
     use_cached_sequence_values(state_.context.catalog->get_system_objects(), *value);
   }
   return *value;
@@ -80,7 +81,7 @@ Result<Expression> NewRowBuilder::convert_value(std::size_t column_index, Expres
     return make_error(ErrorCode::kGeneratedAlways,
                       "column \"{}\" is GENERATED ALWAYS, and accepts only DEFAULT", column.name);
   }
-  if (value.type == column.type) return value;
+  if (value.type == column.type && !column.type.is_domain()) return value;
   return coerce_assignment(state_, std::move(value), column.type,
                            fmt::format("column \"{}\"", column.name));
 }

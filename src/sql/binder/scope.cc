@@ -55,13 +55,8 @@ Result<void> match_column(const ScopeTable& table, std::string_view name,
 }
 
 const ScopeColumn* find_slot_column(std::span<const ScopeColumn> columns, plan::Slot slot) {
-  for (const ScopeColumn& column : columns) {
-    if (column.fields.empty() ? column.slot == slot
-                              : find_slot_column(column.fields, slot) != nullptr) {
-      return &column;
-    }
-  }
-  return nullptr;
+  const auto column = std::ranges::find(columns, slot, &ScopeColumn::slot);
+  return column == columns.end() ? nullptr : &*column;
 }
 
 Failure make_undefined_column_error(const ast::ColumnReference& reference) {
@@ -94,6 +89,7 @@ ScopeTable make_scope_table(std::string name, std::span<const ColumnSchema> colu
 ScopeTable make_scope_table(std::string name, const Catalog& catalog, const TableSchema& table,
                             plan::Slot first_slot) {
   ScopeTable result = make_scope_table(std::move(name), table.columns, first_slot);
+  result.relation_id = table.id;
   if (result.name == table.name) result.namespace_name = catalog.get_namespace_of(table.id);
   for (std::size_t index = 0; index < table.columns.size(); ++index) {
     if (has_c_collation(catalog, table.id, table.columns[index])) {
@@ -160,12 +156,9 @@ Result<const ScopeColumn*> resolve_column(const Scope& scope,
     }
   }
   if (match != nullptr) return match;
-  const ScopeTable* table = reference.table.empty() ? find_whole_row(scope, reference) : nullptr;
+  const ScopeTable* table = find_whole_row(scope, reference);
   // The alias of a function without a record type also names its value.
   if (table != nullptr && table->is_scalar) return table->columns.data();
-  if (reference.column.empty() || table != nullptr) {
-    return make_error(ErrorCode::kFeatureNotSupported, "a whole-row reference is not supported");
-  }
   return make_undefined_column_error(reference);
 }
 

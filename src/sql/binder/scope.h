@@ -19,8 +19,6 @@ struct ScopeColumn {
   std::string name;
   plan::Slot slot = 0;
   Type type;
-  // Not empty for the record of a function with several columns, which has no slot of its own.
-  std::vector<ScopeColumn> fields{};
   plan::Collation collation = plan::Collation::kDefault;
 
   [[nodiscard]] plan::Expression make_reference() const {
@@ -44,6 +42,8 @@ struct ScopeTable {
   const TableSchema* schema = nullptr;
   // Set for a table or view, whose rows keep these field names under column aliases.
   std::span<const ColumnSchema> row_type;
+  // Set for a user's table or view, whose rows have a composite type.
+  ObjectId relation_id = 0;
   bool requires_qualifier = false;
   // On the nullable side of an outer join.
   bool is_nullable = false;
@@ -96,7 +96,7 @@ ScopeTable make_scope_table(std::string name, std::span<const ColumnSchema> colu
 ScopeTable make_scope_table(std::string name, const Catalog& catalog, const TableSchema& table,
                             plan::Slot first_slot);
 
-// Returns the column that has slot, or has a field with it, or nullptr.
+// Returns the column that has slot, or nullptr.
 const ScopeColumn* find_column(const ScopeTable& table, plan::Slot slot);
 
 // Fails with kDuplicateAlias if tables has one of the names in additions.

@@ -89,6 +89,8 @@ class StatementState {
   int volatile_call_count = 0;
   int locking_query_count = 0;
   SubqueryNames subquery_names;
+  // See bind_record.h.
+  std::vector<std::vector<RecordField>> record_shapes;
   // The clauses that contain the subqueries being bound, outermost first.
   std::vector<const Clause*> enclosing_clauses;
   // What the column references within subqueries were resolved to.

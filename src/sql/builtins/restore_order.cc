@@ -1,8 +1,10 @@
 #include "sql/builtins/restore_order.h"
 
+#include "sql/ddl/dependencies.h"
 #include "sql/ddl/relation_references.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/parser/parser.h"
+#include "sql/system/catalog_listing.h"
 #include "sql/system/definitions.h"
 
 namespace quorate {
@@ -13,7 +15,9 @@ namespace {
 constexpr std::size_t kMaxNarrowColumnCount = 29;
 
 std::vector<ObjectId> list_relation_ids(const Catalog& catalog, std::string_view sql) {
-  return list_named_relations(catalog, sql).value_or(std::vector<ObjectId>());
+  std::vector<ObjectId> ids = list_named_objects(catalog, sql).value_or(std::vector<ObjectId>());
+  std::erase_if(ids, [&](ObjectId id) { return !find_relation_entry(catalog, id); });
+  return ids;
 }
 
 // Returns the index of the last column that index reads, plus one.

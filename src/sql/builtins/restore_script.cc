@@ -13,7 +13,9 @@
 #include "sql/catalog/database_locale.h"
 #include "sql/catalog/object_names.h"
 #include "sql/context/session_context.h"
+#include "sql/ddl/dependencies.h"
 #include "sql/ddl/relation_references.h"
+#include "sql/ddl/stored_expression.h"
 #include "sql/ddl/views.h"
 #include "sql/parser/format.h"
 #include "sql/plan/privileges.h"
@@ -60,7 +62,7 @@ std::string format_role(const RoleSchema& role) {
 
 bool stores_relation_names(const TableSchema& table) {
   return std::ranges::any_of(table.columns, [](const ColumnSchema& column) {
-    return get_scalar_type(column.type.id) == TypeId::kRegclass;
+    return is_relation_name_type(column.type.id);
   });
 }
 
@@ -80,7 +82,7 @@ class ScriptBuilder {
     add_locale();
     stage_ = "tables";
     add_namespaces();
-    add_enums();
+    TRY(add_types());
     TRY(add_tables_and_sequences());
     stage_ = "rows";
     add_rows(/*with_relation_names=*/false);
@@ -91,10 +93,12 @@ class ScriptBuilder {
     stage_ = "rows";
     add_rows(/*with_relation_names=*/true);
     stage_ = "constraints";
+    add_steps(late_domain_steps_);
     add_defaults();
     add_unvalidated_constraints();
     stage_ = "validation";
     add_validations();
+    add_steps(domain_validations_);
     stage_ = "comments";
     add_comments();
     stage_ = "settings";
@@ -138,9 +142,8 @@ class ScriptBuilder {
     return fmt::format("ALTER TABLE {} {}", format_object_name(table.id), action);
   }
 
-  [[nodiscard]] std::string get_object_name(ObjectId id) const {
-    return std::visit([](const auto& schema) { return schema.name; },
-                      *catalog_.find_any_object(id));
+  [[nodiscard]] std::string_view get_object_name(ObjectId id) const {
+    return quorate::get_object_name(*catalog_.find_any_object(id));
   }
 
   // The script of a new database is empty.
@@ -172,15 +175,66 @@ class ScriptBuilder {
     }
   }
 
-  void add_enums() {
-    for (const EnumSchema* schema : list_schemas<EnumSchema>(context_)) {
-      std::vector<std::string> labels;
-      for (const std::string& value : schema->values) {
-        labels.push_back(quote_literal(get_enum_label(value)));
-      }
-      add_step(fmt::format("CREATE TYPE {} AS ENUM ({})", format_object_name(schema->id),
-                           fmt::join(labels, ", ")));
+  void add_steps(std::span<const std::string> statements) {
+    for (const std::string& statement : statements) {
+      add_step(statement);
     }
+  }
+
+  [[nodiscard]] std::string format_type_creation(const TypeSchema& type) const {
+    const std::string name = format_object_name(type.id);
+    if (type.get_kind() == UserTypeKind::kDomain) {
+      return fmt::format("CREATE DOMAIN {} AS {}{}", name,
+                         format_type(catalog_, type.base_type, /*is_qualified=*/true),
+                         type.is_not_null ? " NOT NULL" : "");
+    }
+    std::vector<std::string> elements;
+    elements.reserve(type.values.size() + type.columns.size());
+    for (const std::string& value : type.values) {
+      elements.push_back(quote_literal(get_enum_label(value)));
+    }
+    for (const ColumnSchema& column : type.columns) {
+      elements.push_back(format_column({.id = type.id}, column));
+    }
+    return fmt::format("CREATE TYPE {} AS {}({})", name, is_enum_type(type.type) ? "ENUM " : "",
+                       fmt::join(elements, ", "));
+  }
+
+  // A type is newer than its base type and its fields, but a constraint can name any type.
+  Result<void> add_types() {
+    for (const TypeSchema* type : list_schemas<TypeSchema>(context_)) {
+      add_step(format_type_creation(*type));
+      add_comment("TYPE", format_object_name(type->id), type->comment);
+    }
+    for (const TypeSchema* type : list_schemas<TypeSchema>(context_)) {
+      TRY(add_domain_constraints(*type));
+    }
+    return {};
+  }
+
+  // A validation locks whole tables, so a constraint precedes the rows if they must satisfy it.
+  Result<void> add_domain_constraints(const TypeSchema& domain) {
+    const std::string command = "ALTER DOMAIN " + format_object_name(domain.id);
+    if (!domain.default_sql.empty())
+      late_domain_steps_.push_back(command + " SET DEFAULT " + domain.default_sql);
+    const auto is_relation = [&](ObjectId id) {
+      return find_relation_entry(catalog_, id).has_value();
+    };
+    for (const CheckConstraint& check : domain.checks) {
+      const std::string name = quote_identifier(check.name);
+      const std::string addition =
+          fmt::format("{} ADD CONSTRAINT {} CHECK ({})", command, name, check.sql);
+      if (check.is_validated &&
+          TRY(is_check_immutable(context_, domain.make_value_table(), check.sql)) &&
+          std::ranges::none_of(TRY(list_named_objects(catalog_, check.sql)), is_relation)) {
+        add_step(addition);
+        continue;
+      }
+      late_domain_steps_.push_back(addition + " NOT VALID");
+      if (check.is_validated)
+        domain_validations_.push_back(fmt::format("{} VALIDATE CONSTRAINT {}", command, name));
+    }
+    return {};
   }
 
   Result<void> add_tables_and_sequences() {
@@ -260,7 +314,7 @@ class ScriptBuilder {
         format_alteration(table, "ADD COLUMN " + format_column(table, column));
     const std::string identity = TRY(format_identity(column));
     // The relation of a regclass value may not exist yet.
-    if (!column.initial_value || get_scalar_type(column.type.id) == TypeId::kRegclass) {
+    if (!column.initial_value || is_relation_name_type(column.type.id)) {
       add_step(addition + identity);
       return {};
     }
@@ -437,6 +491,9 @@ class ScriptBuilder {
   RestoreOrder order_{catalog_};
   std::map<ObjectId, ConstraintEntry> constraints_;
   std::set<ObjectId> identity_sequence_ids_;
+  // The statements that add_domain_constraints leaves to later stages.
+  std::vector<std::string> late_domain_steps_;
+  std::vector<std::string> domain_validations_;
   std::string_view stage_;
   Rows rows_;
 };

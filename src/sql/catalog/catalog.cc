@@ -57,6 +57,19 @@ ObjectId get_object_id(const CatalogObject& object) {
   return std::visit([](const auto& schema) { return schema.id; }, object);
 }
 
+std::string_view get_object_name(const CatalogObject& object) {
+  return std::visit([](const auto& schema) { return std::string_view(schema.name); }, object);
+}
+
+std::span<const ColumnSchema> get_object_columns(const CatalogObject& object) {
+  return std::visit(
+      [](const auto& schema) -> std::span<const ColumnSchema> {
+        if constexpr (requires { schema.columns; }) return schema.columns;
+        return {};
+      },
+      object);
+}
+
 ObjectId get_relation_id(const Relation& relation) {
   return std::visit(
       []<typename Alternative>(const Alternative& alternative) {
@@ -119,10 +132,10 @@ void Catalog::update_lookup_maps(const CatalogObject& object, bool is_insertion)
   std::visit(Overloaded{[&](const RoleSchema& role) {
                           update_map(roles_by_name_, role.name, &role, is_insertion);
                         },
-                        [&](const EnumSchema& schema) {
-                          update_map(enums_by_name_, {get_namespace_id_of(schema.id), schema.name},
+                        [&](const TypeSchema& schema) {
+                          update_map(types_by_name_, {get_namespace_id_of(schema.id), schema.name},
                                      &schema, is_insertion);
-                          update_map(enums_by_type_, schema.type, &schema, is_insertion);
+                          update_map(types_by_id_, schema.type, &schema, is_insertion);
                         },
                         [&](const NamespaceSchema& schema) {
                           update_map(namespace_ids_by_name_, schema.name, schema.id, is_insertion);
@@ -171,7 +184,7 @@ bool Catalog::shares_dependencies(const Catalog& other,
                                   const CatalogDependencies& dependencies) const {
   if (dependencies.includes_all_objects) return objects_.is_same_version(other.objects_);
   return roles_by_name_.is_same_version(other.roles_by_name_) &&
-         enums_by_name_.is_same_version(other.enums_by_name_) &&
+         types_by_name_.is_same_version(other.types_by_name_) &&
          options_by_owner_.is_same_version(other.options_by_owner_) &&
          std::ranges::all_of(dependencies.object_ids, [&](ObjectId id) {
            return find_any_object(id) == other.find_any_object(id);
@@ -284,23 +297,66 @@ const RoleSchema* Catalog::find_role(std::string_view name) const {
   return roles_by_name_.get_value_or_default(name);
 }
 
-const EnumSchema* Catalog::find_enum(std::string_view namespace_name, std::string_view name,
-                                     std::span<const ObjectId> search_path) const {
+const TypeSchema* Catalog::find_type_schema(std::string_view namespace_name, std::string_view name,
+                                            std::span<const ObjectId> search_path) const {
   for (const ObjectId namespace_id : list_searched_namespaces(namespace_name, search_path)) {
-    if (const auto* schema = enums_by_name_.find_value({namespace_id, name})) return *schema;
+    if (const auto* schema = types_by_name_.find_value({namespace_id, name})) return *schema;
   }
   return nullptr;
 }
 
-const EnumSchema* Catalog::find_enum(TypeId type) const {
-  return enums_by_type_.get_value_or_default(type);
+const TypeSchema* Catalog::find_type_schema(TypeId type) const {
+  return types_by_id_.get_value_or_default(type);
+}
+
+std::optional<TypeId> Catalog::find_user_type(std::string_view namespace_name,
+                                              std::string_view name,
+                                              std::span<const ObjectId> search_path) const {
+  for (const ObjectId namespace_id : list_searched_namespaces(namespace_name, search_path)) {
+    if (const auto* schema = types_by_name_.find_value({namespace_id, name}))
+      return (*schema)->type;
+    if (const std::optional<Relation> relation =
+            find_relation(get_namespace_name(namespace_id), name)) {
+      const TypeId type = make_user_type(UserTypeKind::kComposite, get_relation_id(*relation));
+      if (find_type_object(type) != nullptr) return type;
+    }
+  }
+  return std::nullopt;
+}
+
+const CatalogObject* Catalog::find_type_object(TypeId type) const {
+  if (!is_user_type(type)) return nullptr;
+  if (const TypeSchema* schema = find_type_schema(get_scalar_type(type)))
+    return find_any_object(schema->id);
+  if (get_user_type_kind(type) != UserTypeKind::kComposite) return nullptr;
+  const CatalogObject* object = find_any_object(get_type_object_id(type));
+  return std::get_if<TableSchema>(object) != nullptr || std::get_if<ViewSchema>(object) != nullptr
+             ? object
+             : nullptr;
+}
+
+Type Catalog::get_declared_type(TypeId type) const {
+  if (get_user_type_kind(type) != UserTypeKind::kDomain) return {type};
+  const Type base_type = find_type_schema(get_scalar_type(type))->base_type;
+  return {is_array_type(type) ? get_type_info(base_type.id).array_type.value_or(base_type.id)
+                              : base_type.id,
+          base_type.typmod, type};
+}
+
+std::string_view Catalog::get_default_sql(const ColumnSchema& column) const {
+  const TypeSchema* domain =
+      column.type.is_domain() && column.default_sql.empty() && !column.is_generated()
+          ? find_type_schema(column.type.domain)
+          : nullptr;
+  if (domain == nullptr) return column.default_sql;
+  // The constraints of a domain apply to NULL too.
+  return domain->default_sql.empty() ? std::string_view("NULL") : domain->default_sql;
 }
 
 std::optional<TypeId> Catalog::find_type_by_oid(std::uint32_t oid) const {
-  const std::optional<TypeId> type = quorate::find_type_by_oid(oid);
-  const bool is_undefined =
-      type && is_enum_or_enum_array(*type) && find_enum(get_scalar_type(*type)) == nullptr;
-  return is_undefined ? std::nullopt : type;
+  const auto type = static_cast<TypeId>(oid);
+  if (!is_user_type(type)) return quorate::find_type_by_oid(oid);
+  return find_type_object(type) != nullptr ? std::optional(type) : std::nullopt;
 }
 
 std::span<const ForeignKeyReference> Catalog::get_referencing_keys(ObjectId table_id) const {

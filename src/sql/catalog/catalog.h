@@ -23,10 +23,13 @@
 
 namespace quorate {
 
-using CatalogObject = std::variant<TableSchema, ViewSchema, SequenceSchema, RoleSchema, EnumSchema,
+using CatalogObject = std::variant<TableSchema, ViewSchema, SequenceSchema, RoleSchema, TypeSchema,
                                    ObjectOption, NamespaceSchema>;
 
 [[nodiscard]] ObjectId get_object_id(const CatalogObject& object);
+[[nodiscard]] std::string_view get_object_name(const CatalogObject& object);
+// Returns nothing unless object is a table, a view or a composite type.
+[[nodiscard]] std::span<const ColumnSchema> get_object_columns(const CatalogObject& object);
 
 struct IndexReference {
   const TableSchema* table = nullptr;
@@ -101,7 +104,7 @@ class Catalog {
   // Returns the empty string if there is no such namespace.
   [[nodiscard]] std::string_view get_namespace_name(ObjectId namespace_id) const;
 
-  // Both take a table, view, sequence or enumerated type.
+  // Both take a table, view, sequence or type.
   [[nodiscard]] ObjectId get_namespace_id_of(ObjectId object_id) const;
   [[nodiscard]] std::string_view get_namespace_of(ObjectId object_id) const {
     return get_namespace_name(get_namespace_id_of(object_id));
@@ -137,12 +140,22 @@ class Catalog {
   [[nodiscard]] const RoleSchema* find_role(std::string_view name) const;
 
   // Return nullptr if there is no such type.
-  [[nodiscard]] const EnumSchema* find_enum(
+  [[nodiscard]] const TypeSchema* find_type_schema(
       std::string_view namespace_name, std::string_view name,
       std::span<const ObjectId> search_path = kStoredSearchPath) const;
-  [[nodiscard]] const EnumSchema* find_enum(TypeId type) const;
+  [[nodiscard]] const TypeSchema* find_type_schema(TypeId type) const;
 
-  // Like the function of types/type.h, but including enumerated types.
+  // Like find_type_schema, but also finds the row type of a table or view.
+  [[nodiscard]] std::optional<TypeId> find_user_type(std::string_view namespace_name,
+                                                     std::string_view name,
+                                                     std::span<const ObjectId> search_path) const;
+  // Returns the TypeSchema, table or view that defines type or its element type, or nullptr.
+  [[nodiscard]] const CatalogObject* find_type_object(TypeId type) const;
+  // Returns the Type whose declared id is type, which must exist.
+  [[nodiscard]] Type get_declared_type(TypeId type) const;
+  // Returns the default of column, or else that of its domain.
+  [[nodiscard]] std::string_view get_default_sql(const ColumnSchema& column) const;
+  // Returns a built-in type, or a user type that exists.
   [[nodiscard]] std::optional<TypeId> find_type_by_oid(std::uint32_t oid) const;
 
   // Returns nullptr if there is no such object.
@@ -213,8 +226,8 @@ class Catalog {
   PersistentMap<ScopedName, Relation> relations_by_name_;
   PersistentMap<std::string_view, const RoleSchema*> roles_by_name_;
   PersistentMap<std::string_view, ObjectId> namespace_ids_by_name_;
-  PersistentMap<ScopedName, const EnumSchema*> enums_by_name_;
-  PersistentMap<TypeId, const EnumSchema*> enums_by_type_;
+  PersistentMap<ScopedName, const TypeSchema*> types_by_name_;
+  PersistentMap<TypeId, const TypeSchema*> types_by_id_;
   PersistentMap<ObjectId, const TableSchema*> tables_by_part_id_;
   PersistentMap<ObjectId, std::vector<const SequenceSchema*>> sequences_by_table_id_;
   PersistentMap<ObjectId, std::vector<ForeignKeyReference>> referencing_keys_;

@@ -33,7 +33,7 @@ constexpr std::size_t kUntaggedFieldCount<TableSchema> = 9;
 template <>
 constexpr std::size_t kUntaggedFieldCount<ViewSchema> = 7;
 template <>
-constexpr std::size_t kUntaggedFieldCount<EnumSchema> = 4;
+constexpr std::size_t kUntaggedFieldCount<TypeSchema> = 4;
 template <>
 constexpr std::size_t kUntaggedFieldCount<SequenceSchema> = 13;
 template <>

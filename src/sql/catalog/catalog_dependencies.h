@@ -6,7 +6,7 @@
 
 namespace quorate {
 
-// What a computation has read of a Catalog, besides its roles, enumerated types and options.
+// What a computation has read of a Catalog, besides its roles, TypeSchemas and options.
 struct CatalogDependencies {
   absl::flat_hash_set<ObjectId> object_ids;
   // Any object can affect the result, as it does a listing.

@@ -63,16 +63,17 @@ Result<Relation> resolve_relation_text(const Catalog& catalog, std::string_view 
   return catalog.resolve_relation(parts[1], parts[2], search_path);
 }
 
-Result<const EnumSchema*> resolve_enum(const Catalog& catalog, std::string_view namespace_name,
-                                       std::string_view name,
-                                       std::span<const ObjectId> search_path) {
-  if (const EnumSchema* schema = catalog.find_enum(namespace_name, name, search_path))
+Result<const TypeSchema*> resolve_type_schema(const Catalog& catalog,
+                                              std::string_view namespace_name,
+                                              std::string_view name,
+                                              std::span<const ObjectId> search_path) {
+  if (const TypeSchema* schema = catalog.find_type_schema(namespace_name, name, search_path))
     return schema;
   if (!namespace_name.empty()) TRY(catalog.resolve_namespace(namespace_name));
   return make_error(ErrorCode::kUndefinedObject, R"(type "{}" does not exist)", name);
 }
 
-Result<TypeId> resolve_enum_text(const Catalog& catalog, std::string_view text,
+Result<TypeId> resolve_type_text(const Catalog& catalog, std::string_view text,
                                  std::span<const ObjectId> search_path) {
   const bool is_array = text.ends_with("[]");
   const std::vector<std::string> parts =
@@ -81,23 +82,36 @@ Result<TypeId> resolve_enum_text(const Catalog& catalog, std::string_view text,
   Result<TypeId> type = resolve_user_type(catalog, parts[0], parts[1], search_path, is_array);
   if (type || is_array || !parts[1].starts_with('_')) return type;
   // This is the name of an array type in pg_type.
-  const EnumSchema* element = catalog.find_enum(parts[0], parts[1].substr(1), search_path);
-  if (element == nullptr) return type;
-  return find_array_type(element->type);
+  const std::optional<TypeId> element =
+      catalog.find_user_type(parts[0], parts[1].substr(1), search_path);
+  return element ? find_array_type(*element) : type;
 }
 
 Result<TypeId> resolve_user_type(const Catalog& catalog, std::string_view namespace_name,
                                  std::string_view name, std::span<const ObjectId> search_path,
                                  bool is_array) {
-  Result<const EnumSchema*> schema = resolve_enum(catalog, namespace_name, name, search_path);
-  if (!schema && catalog.find_relation(namespace_name, name, search_path)) {
+  if (const std::optional<TypeId> type =
+          catalog.find_user_type(namespace_name, name, search_path)) {
+    if (!is_array) return *type;
+    // A domain over an array has no array type.
+    TRY(find_array_type(catalog.get_declared_type(*type).id));
+    return find_array_type(*type);
+  }
+  if (catalog.find_relation(namespace_name, name, search_path)) {
     return make_error(ErrorCode::kFeatureNotSupported, R"(the row type of "{}" is not supported)",
                       name);
   }
   // This tells the types that PostgreSQL has from those that do not exist.
-  if (!schema && namespace_name.empty()) return TRY(resolve_type(name, {}, is_array)).id;
-  const TypeId type = TRY(std::move(schema))->type;
-  return is_array ? find_array_type(type) : type;
+  if (namespace_name.empty()) return TRY(resolve_type(name, {}, is_array)).id;
+  return TRY(resolve_type_schema(catalog, namespace_name, name, search_path))->type;
+}
+
+Result<void> check_not_row_type(const Catalog& catalog, TypeId type) {
+  const CatalogObject* object = catalog.find_type_object(type);
+  if (object == nullptr || std::holds_alternative<TypeSchema>(*object)) return {};
+  return make_error(ErrorCode::kFeatureNotSupported,
+                    R"(the row type of "{}" in a stored definition is not supported)",
+                    get_object_name(*object));
 }
 
 std::string format_qualified_name(std::string_view namespace_name, std::string_view name) {

@@ -18,19 +18,29 @@ Result<Relation> resolve_relation_text(const Catalog& catalog, std::string_view 
                                        std::span<const ObjectId> search_path = kStoredSearchPath,
                                        std::string_view database_name = {});
 
-// Like Catalog::find_enum, but fails if the type does not exist.
-Result<const EnumSchema*> resolve_enum(const Catalog& catalog, std::string_view namespace_name,
-                                       std::string_view name,
-                                       std::span<const ObjectId> search_path);
+// Like Catalog::find_type_schema, but fails if the type does not exist.
+Result<const TypeSchema*> resolve_type_schema(const Catalog& catalog,
+                                              std::string_view namespace_name,
+                                              std::string_view name,
+                                              std::span<const ObjectId> search_path);
 
 // Resolves a type that is not built in, or its array type.
 Result<TypeId> resolve_user_type(const Catalog& catalog, std::string_view namespace_name,
                                  std::string_view name, std::span<const ObjectId> search_path,
                                  bool is_array);
 
+// Fails for the row type of a table or view, or its array type. A stored definition cannot use
+// one, because it would not follow changes to the columns.
+Result<void> check_not_row_type(const Catalog& catalog, TypeId type);
+
 // Resolves the text form of a regtype that is quoted or not built in.
-Result<TypeId> resolve_enum_text(const Catalog& catalog, std::string_view text,
+Result<TypeId> resolve_type_text(const Catalog& catalog, std::string_view text,
                                  std::span<const ObjectId> search_path);
+
+// Returns whether the text of a value of type can name a relation, or its row type.
+[[nodiscard]] inline bool is_relation_name_type(TypeId type) {
+  return get_scalar_type(type) == TypeId::kRegclass || get_scalar_type(type) == TypeId::kRegtype;
+}
 
 // Returns the name as SQL. An empty namespace_name is omitted.
 [[nodiscard]] std::string format_qualified_name(std::string_view namespace_name,

@@ -1,7 +1,7 @@
 #pragma once
 
-// The definitions of database objects. These structs are also the stored catalog format (see
-// base/codec.h), so a change to their fields needs a new kCatalogFormatVersion.
+// The definitions of database objects. These structs are also the stored catalog format:
+// catalog_codec.h says how they may change.
 
 #include <cstdint>
 #include <optional>
@@ -11,7 +11,7 @@
 
 #include "page/page_id.h"
 #include "types/size_limits.h"
-#include "types/type.h"
+#include "types/user_type.h"
 
 namespace quorate {
 
@@ -180,7 +180,7 @@ struct ViewSchema {
   std::string sql;
   // One for each result column of sql. Only name, type, id and comment are set.
   std::vector<ColumnSchema> columns;
-  // The tables and views that sql reads, and the enumerated types that it names.
+  // The tables and views that sql reads, and the other objects that it names.
   std::vector<ObjectId> dependencies;
   // For each dependency, the first ColumnSchema::id that it did not have when the view was
   // created. sql is bound without the newer columns.
@@ -188,13 +188,29 @@ struct ViewSchema {
   std::string comment;
 };
 
-struct EnumSchema {
+// An enumerated type, a composite type or a domain.
+struct TypeSchema {
   ObjectId id = 0;
   std::string name;
   // The type's PostgreSQL OID, which id is not.
   TypeId type = TypeId::kUnknown;
-  // In their order, and in the form of types/enum_type.h.
+  // Of an enumerated type: in their order, and in the form of types/enum_type.h.
   std::vector<std::string> values;
+  std::string comment;
+  // Of a composite type. Only name, type and id are set.
+  std::vector<ColumnSchema> columns;
+  // The remaining fields are of a domain. Its base type can be another domain.
+  Type base_type;
+  bool is_not_null = false;
+  std::string default_sql;
+  // Conditions on a column called "value", sorted by name.
+  std::vector<CheckConstraint> checks;
+
+  [[nodiscard]] UserTypeKind get_kind() const { return get_user_type_kind(type); }
+  // Returns the table over which the checks are bound.
+  [[nodiscard]] TableSchema make_value_table() const {
+    return {.columns = {{.name = "value", .type = base_type}}};
+  }
 };
 
 struct SequenceSchema {

@@ -10,7 +10,7 @@ namespace quorate {
 Result<std::uint32_t> CatalogNameResolver::resolve_oid(TypeId type, std::string_view name) {
   const Catalog& catalog = *context_.catalog;
   const SearchPath search_path = context_.get_search_path();
-  if (type == TypeId::kRegtype) return get_oid(TRY(resolve_enum_text(catalog, name, search_path)));
+  if (type == TypeId::kRegtype) return get_oid(TRY(resolve_type_text(catalog, name, search_path)));
   if (type == TypeId::kRegclass) {
     return get_relation_id(
         TRY(resolve_relation_text(catalog, name, search_path, context_.database_name)));
@@ -36,9 +36,22 @@ std::optional<std::string> CatalogNameResolver::find_name(TypeId type, std::uint
 }
 
 std::span<const std::string> CatalogNameResolver::list_enum_values(TypeId type) {
-  const EnumSchema* schema = context_.catalog->find_enum(type);
+  const TypeSchema* schema = context_.catalog->find_type_schema(type);
   if (schema == nullptr) return {};
   return schema->values;
+}
+
+Result<std::vector<RecordField>> CatalogNameResolver::list_fields(TypeId type) {
+  const CatalogObject* object = context_.catalog->find_type_object(type);
+  if (object == nullptr) {
+    return make_error(ErrorCode::kUndefinedObject, "the type with OID {} does not exist",
+                      get_oid(type));
+  }
+  std::vector<RecordField> fields;
+  for (const ColumnSchema& column : get_object_columns(*object)) {
+    fields.push_back({column.name, column.type});
+  }
+  return fields;
 }
 
 }  // namespace quorate

@@ -47,7 +47,7 @@ bool have_same_dependencies(const Catalog& old_catalog, const Catalog& new_catal
     const ObjectId id = get_object_id(*object);
     const auto* role = std::get_if<RoleSchema>(object);
     if (std::holds_alternative<SequenceSchema>(*object) ||
-        std::holds_alternative<EnumSchema>(*object) ||
+        std::holds_alternative<TypeSchema>(*object) ||
         (role != nullptr && (id == role_id || role->name == kPublicRoleName))) {
       pending_ids.push_back(id);
     }

@@ -232,9 +232,11 @@ class TableAlteration {
                            });
     }
     Value value;
-    if (!column.default_sql.empty()) {
+    if (!editor_.get_catalog().get_default_sql(column).empty()) {
       const RowExpression default_value = TRY(bind_default(context_, column));
-      if (default_value.is_volatile()) {
+      // A default that violates the column's domain is an error only if the table has a row.
+      if (default_value.is_volatile() ||
+          (column.type.is_domain() && !default_value.evaluate(context_))) {
         return rewrite_table(context_, old_table_, table_,
                              [&](std::vector<Value>& row) -> Result<void> {
                                row.push_back(TRY(default_value.evaluate(context_)));

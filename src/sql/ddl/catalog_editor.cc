@@ -9,6 +9,15 @@
 #include "types/utf8.h"
 
 namespace quorate {
+namespace {
+
+// A composite type is a relation in pg_class.
+bool is_composite_name(const Catalog& catalog, ObjectId namespace_id, std::string_view name) {
+  const TypeSchema* type = catalog.find_type_schema("", name, {&namespace_id, 1});
+  return type != nullptr && type->get_kind() == UserTypeKind::kComposite;
+}
+
+}  // namespace
 
 Result<std::unique_ptr<CatalogEditor>> CatalogEditor::create(
     StatementContext& context, std::shared_ptr<const Catalog> catalog) {
@@ -68,8 +77,9 @@ Result<std::optional<ObjectId>> CatalogEditor::allocate_relation_id(const ast::Q
                                                                     bool if_not_exists) {
   const ObjectId namespace_id = TRY(resolve_user_namespace(name.schema));
   // A backup qualifies each name, and can be older than the system table that has it now.
-  const bool is_unused =
-      !name.schema.empty() && !get_catalog().find_relation(name.schema, name.name);
+  const bool is_unused = !name.schema.empty() &&
+                         !get_catalog().find_relation(name.schema, name.name) &&
+                         !is_composite_name(get_catalog(), namespace_id, name.name);
   if (!is_unused && !TRY(check_name_in(namespace_id, name.name, if_not_exists)))
     return std::nullopt;
   return allocate_member_id(namespace_id);
@@ -90,7 +100,8 @@ Result<bool> CatalogEditor::check_unused_name(ObjectId sibling_id, std::string_v
 
 // The name of a system table counts, because it would hide the relation.
 bool CatalogEditor::is_name_used(ObjectId namespace_id, std::string_view name) const {
-  return get_catalog().find_relation("", name, {&namespace_id, 1}).has_value();
+  return get_catalog().find_relation("", name, {&namespace_id, 1}) ||
+         is_composite_name(get_catalog(), namespace_id, name);
 }
 
 Result<bool> CatalogEditor::check_name_in(ObjectId namespace_id, std::string_view name,
@@ -185,6 +196,17 @@ DdlResult CatalogEditor::take_result() {
 }
 
 Result<void> CatalogEditor::write_object(ObjectId id, std::shared_ptr<const CatalogObject> object) {
+  if (id > kMaxTypeObjectId) {
+    return make_error(ErrorCode::kProgramLimitExceeded, "the database has used all {} object ids",
+                      kMaxTypeObjectId);
+  }
+  if (const CatalogObject* old_object = get_catalog().find_any_object(id)) {
+    const bool has_type =
+        std::holds_alternative<TypeSchema>(*old_object) ||
+        get_catalog().find_type_object(make_user_type(UserTypeKind::kComposite, id)) != nullptr;
+    has_changed_type_name_ |=
+        has_type && (!object || get_object_name(*object) != get_object_name(*old_object));
+  }
   Transaction& transaction = get_transaction();
   if (header_.change_count == 0) {
     for (const CatalogObject* initial_object : get_catalog().list_all_objects()) {

@@ -80,6 +80,9 @@ class CatalogEditor {
         {.code = code, .message = fmt::format(format, std::forward<Arguments>(arguments)...)});
   }
 
+  // Returns whether a type, table or view was renamed or erased.
+  [[nodiscard]] bool has_changed_type_name() const { return has_changed_type_name_; }
+
   DdlResult& get_result() { return result_; }
   DdlResult take_result();
 
@@ -97,6 +100,7 @@ class CatalogEditor {
   std::vector<std::shared_ptr<const Catalog>> catalogs_;
   CatalogHeader header_;
   DdlResult result_;
+  bool has_changed_type_name_ = false;
 };
 
 // Calls Transaction::mark_schema_change for each tree through which a query can read table.

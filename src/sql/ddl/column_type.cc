@@ -19,7 +19,8 @@ namespace {
 
 // Returns whether each value of old_type is one of new_type, with the same row and key encodings.
 bool is_widening(Type old_type, Type new_type) {
-  if (old_type == new_type) return true;
+  if (old_type == new_type || old_type.get_base_type() == new_type) return true;
+  if (new_type.is_domain()) return false;
   const auto is_string = [](Type type) {
     return type.id == TypeId::kText || type.id == TypeId::kVarchar;
   };

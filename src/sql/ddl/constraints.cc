@@ -13,6 +13,7 @@
 #include "sql/ddl/relation_references.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_scan.h"
+#include "sql/ddl/tables.h"
 #include "sql/table/foreign_key.h"
 #include "types/comparison.h"
 #include "types/key_encoding.h"
@@ -529,6 +530,7 @@ Result<void> resolve_key_types(StatementContext& context, const TableSchema& tab
   TRY(analyze_index_expressions(context, table, index));
   for (const IndexColumn& column : index.columns) {
     const Type type = table.get_key_column(column).type;
+    if (get_scalar_type(type.id) == TypeId::kRecord) return check_storable(*context.catalog, type);
     if (is_comparable(type.id)) continue;
     return make_error(ErrorCode::kUndefinedObject,
                       "data type {} has no ordering and cannot be indexed", format_type(type));

@@ -1,33 +1,22 @@
 #include "sql/ddl/ddl.h"
 
-#include <algorithm>
-#include <tuple>
-
 #include "base/overloaded.h"
 #include "sql/ddl/alter_table.h"
 #include "sql/ddl/catalog_editor.h"
 #include "sql/ddl/comments.h"
 #include "sql/ddl/constraints.h"
+#include "sql/ddl/domains.h"
 #include "sql/ddl/drop.h"
-#include "sql/ddl/enums.h"
 #include "sql/ddl/namespaces.h"
 #include "sql/ddl/reindex.h"
 #include "sql/ddl/role_commands.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/tables.h"
+#include "sql/ddl/types.h"
 #include "sql/ddl/views.h"
 #include "sql/plan/privileges.h"
 
 namespace quorate {
-namespace {
-
-bool have_same_type_names(const Catalog& left, const Catalog& right) {
-  const auto get_key = [](const EnumSchema* schema) { return std::tie(schema->id, schema->name); };
-  return std::ranges::equal(left.list_objects<EnumSchema>(), right.list_objects<EnumSchema>(), {},
-                            get_key, get_key);
-}
-
-}  // namespace
 
 Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, const DdlParameters& parameters,
                               StatementContext& context, std::shared_ptr<const Catalog> catalog,
@@ -36,7 +25,6 @@ Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, const DdlParam
   const std::unique_ptr<CatalogEditor> owner =
       TRY(CatalogEditor::create(context, std::move(catalog)));
   CatalogEditor& editor = *owner;
-  const Catalog& old_catalog = editor.get_catalog();
   TRY(std::visit(
       Overloaded{
           [&](const ast::CreateTable& body) { return create_table(editor, body); },
@@ -53,8 +41,12 @@ Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, const DdlParam
           [&](const ast::SetComment& body) { return set_comment(editor, body); },
           [&](const ast::CreateEnum& body) { return create_enum(editor, body); },
           [&](const ast::AddEnumValue& body) { return add_enum_value(editor, body); },
-          [&](const ast::RenameEnum& body) { return rename_enum(editor, body); },
-          [&](const ast::DropEnums& body) { return drop_enums(editor, body); },
+          [&](const ast::CreateComposite& body) { return create_composite(editor, body); },
+          [&](const ast::CreateDomain& body) { return create_domain(editor, body); },
+          [&](const ast::AlterDomain& body) { return alter_domain(editor, body); },
+          [&](const ast::SetTypeComment& body) { return set_type_comment(editor, body); },
+          [&](const ast::RenameType& body) { return rename_type(editor, body); },
+          [&](const ast::DropTypes& body) { return drop_types(editor, body); },
           [&](const ast::CreateNamespace& body) { return create_namespace(editor, body); },
           [&](const ast::DropNamespaces& body) { return drop_namespaces(editor, body); },
           [&](const ast::SetNamespaceComment& body) { return set_namespace_comment(editor, body); },
@@ -64,8 +56,7 @@ Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, const DdlParam
           [&](const ast::ChangeOwner& body) { return check_owner_change(editor, body); },
       },
       statement.body));
-  if (!have_same_type_names(old_catalog, editor.get_catalog()))
-    TRY(rebuild_type_name_indexes(editor));
+  if (editor.has_changed_type_name()) TRY(rebuild_type_name_indexes(editor));
   if (!TRY(read_proposals(*context.transaction)).empty()) {
     editor.get_result().tasks.push_back({.kind = PostCommitTask::Kind::kEraseProposals});
   }

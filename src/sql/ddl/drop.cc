@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "sql/ddl/constraints.h"
+#include "sql/ddl/dependencies.h"
 #include "sql/ddl/relation_references.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/stored_expression.h"
@@ -14,23 +16,37 @@
 namespace quorate {
 namespace {
 
-// Bounds the recursion through indexes whose expressions name other relations.
+// Bounds the recursion through types, and through indexes whose expressions name other relations.
 constexpr int kMaxDepth = 200;
+
+std::string describe_part(const Dependency& dependency) {
+  // In the order of Dependency::Part.
+  constexpr std::array<std::string_view, 6> kPartNames = {
+      "", "column", "default value for column", "column", "constraint", "index"};
+  std::string owner =
+      fmt::format("{} {}", std::holds_alternative<TypeSchema>(*dependency.owner) ? "type" : "table",
+                  get_object_name(*dependency.owner));
+  if (dependency.part == Dependency::Part::kWholeObject) return owner;
+  return fmt::format("{} {} of {}", kPartNames.at(static_cast<std::size_t>(dependency.part)),
+                     dependency.part_name, owner);
+}
 
 // Removes objects together with their dependents.
 class ObjectDropper {
  public:
-  // targets are the relations that the statement names. They may depend on each other.
+  // targets are the objects that the statement names. They may depend on each other.
   ObjectDropper(CatalogEditor& editor, bool cascades, std::set<ObjectId> targets = {})
       : editor_(editor), cascades_(cascades), targets_(std::move(targets)) {}
 
-  // Does nothing if the table, view or sequence is already gone.
-  Result<void> drop_relation(ObjectId id) {
+  // Does nothing if the table, view, sequence or type is already gone.
+  Result<void> drop_object(ObjectId id) {
     const Catalog& catalog = editor_.get_catalog();
     if (const auto* table = catalog.find_object<TableSchema>(id)) return drop_table(*table);
     if (const auto* sequence = catalog.find_object<SequenceSchema>(id)) {
       return drop_sequence(*sequence);
     }
+    if (const auto* type = catalog.find_object<TypeSchema>(id))
+      return drop_type_or_namespace(id, "type " + type->name);
     const auto* view = catalog.find_object<ViewSchema>(id);
     if (view == nullptr) return {};
     return drop_views({&view, 1}, "");
@@ -51,7 +67,7 @@ class ObjectDropper {
       if (editor_.get_catalog().find_any_object(view->id) == nullptr) continue;
       const std::string name = "view " + view->name;
       TRY(check_dependent(view->id, name, cause));
-      TRY(drop_naming_expressions(view->id, name));
+      TRY(drop_dependent_parts(view->id, name));
       TRY(editor_.erase_object(view->id));
       add_views(list_dependent_views(editor_.get_catalog(), view->id), name);
     }
@@ -71,16 +87,12 @@ class ObjectDropper {
     return editor_.put_object(std::move(table));
   }
 
-  Result<void> drop_naming_expressions(ObjectId id, std::string_view description) {
-    const absl::Cleanup leave_level = [this] { --depth_; };
-    if (++depth_ > kMaxDepth) {
-      return make_error(ErrorCode::kStatementTooComplex,
-                        "the drop cascades through a chain of more than {} indexes", kMaxDepth);
-    }
-    for (const TableSchema* table : editor_.get_catalog().list_objects<TableSchema>()) {
-      if (!targets_.contains(table->id)) TRY(drop_expressions(*table, id, description));
-    }
-    return {};
+  Result<void> drop_type_or_namespace(ObjectId id, std::string_view description) {
+    // The defaults of two domains can name each other.
+    if (!dropped_ids_.insert(id).second) return {};
+    TRY(add_missing_dependencies(editor_, id));
+    TRY(drop_dependents(id, description));
+    return editor_.erase_object(id);
   }
 
  private:
@@ -120,14 +132,14 @@ class ObjectDropper {
     TRY(drop_trees(editor_.get_transaction(), editor_.get_table(table.id)));
     TRY(editor_.erase_object(table.id));
     for (const SequenceSchema* sequence : catalog.list_owned_sequences(table.id)) {
-      TRY(drop_relation(sequence->id));
+      TRY(drop_object(sequence->id));
     }
     return {};
   }
 
   Result<void> drop_index(ObjectId table_id, const IndexSchema& index) {
     // An index and a view can name each other.
-    if (!dropped_index_ids_.insert(index.id).second) return {};
+    if (!dropped_ids_.insert(index.id).second) return {};
     for (const ForeignKeyReference& reference :
          editor_.get_catalog().get_referencing_keys(table_id)) {
       if (reference.foreign_key->parent_index_id != index.id) continue;
@@ -158,64 +170,74 @@ class ObjectDropper {
     return editor_.erase_object(sequence.id);
   }
 
-  // Removes the views that use a relation, and the parts of tables that name it.
+  // Removes the views, and the parts of tables and types, that depend on the object id.
   Result<void> drop_dependents(ObjectId id, std::string_view description) {
     TRY(drop_views(list_dependent_views(editor_.get_catalog(), id), description));
-    return drop_naming_expressions(id, description);
+    return drop_dependent_parts(id, description);
   }
 
-  Result<bool> names_object(std::string_view sql, ObjectId id) {
-    const Catalog& catalog = editor_.get_catalog();
-    const bool is_relation = id != kPublicNamespaceId &&
-                             catalog.find_object<NamespaceSchema>(id) == nullptr &&
-                             catalog.find_object<EnumSchema>(id) == nullptr;
-    return is_relation ? names_relation(catalog, sql, id)
-                       : names_type_or_namespace(editor_.get_context(), sql, id);
-  }
-
-  Result<void> drop_expressions(const TableSchema& table, ObjectId id,
-                                std::string_view description) {
-    const auto is_dependent = [&](std::string_view sql, std::string_view kind,
-                                  std::string_view name) -> Result<bool> {
-      if (!TRY(names_object(sql, id))) return false;
-      TRY(check_dependent(table.id, fmt::format("{} {} of table {}", kind, name, table.name),
-                          description));
-      return true;
-    };
-    for (std::size_t column_index = 0; column_index < table.columns.size(); ++column_index) {
-      const ColumnSchema& column = table.columns[column_index];
-      if (!TRY(is_dependent(column.default_sql, "default value for column", column.name)) &&
-          !TRY(is_dependent(column.generation_sql, "column", column.name))) {
-        continue;
-      }
-      if (column.identity != IdentityKind::kNone || column.is_generated()) {
-        return make_error(ErrorCode::kDependentObjectsStillExist,
-                          "cannot drop {} because column {} of table {} requires it", description,
-                          column.name, table.name);
-      }
-      TableSchema new_table = editor_.get_table(table.id);
-      new_table.columns[column_index].default_sql.clear();
-      TRY(editor_.put_object(std::move(new_table)));
+  Result<void> drop_dependent_parts(ObjectId id, std::string_view description) {
+    const absl::Cleanup leave_level = [this] { --depth_; };
+    if (++depth_ > kMaxDepth) {
+      return make_error(ErrorCode::kStatementTooComplex,
+                        "the drop cascades through a chain of more than {} indexes and types",
+                        kMaxDepth);
     }
-    for (const CheckConstraint& check : table.checks) {
-      if (!TRY(is_dependent(check.sql, "constraint", check.name))) continue;
-      TRY(drop_constraint({table.id, check.id}));
-    }
-    for (const IndexSchema& index : table.indexes) {
-      bool is_dropped = TRY(is_dependent(index.predicate_sql, "index", index.name));
-      for (const IndexColumn& column : index.columns) {
-        if (is_dropped || !column.expression) continue;
-        is_dropped = TRY(is_dependent(column.expression->sql, "index", index.name));
+    for (const Dependency& dependency : TRY(list_dependencies(editor_.get_catalog()))) {
+      const ObjectId owner_id = get_object_id(*dependency.owner);
+      if (dependency.referenced_id != id || dropped_ids_.contains(owner_id)) continue;
+      const Catalog& catalog = editor_.get_catalog();
+      if (const auto* type = catalog.find_object<TypeSchema>(owner_id)) {
+        TRY(drop_type_part(*type, dependency, description));
+      } else if (!targets_.contains(owner_id)) {
+        TRY(drop_table_part(editor_.get_table(owner_id), dependency, description));
       }
-      if (is_dropped) TRY(drop_constraint({table.id, index.id}));
     }
     return {};
+  }
+
+  Result<void> drop_type_part(TypeSchema type, const Dependency& dependency,
+                              std::string_view description) {
+    TRY(check_dependent(type.id, describe_part(dependency), description));
+    if (dependency.part == Dependency::Part::kWholeObject || targets_.contains(type.id))
+      return drop_object(type.id);
+    if (dependency.part == Dependency::Part::kColumn) {
+      return make_error(ErrorCode::kFeatureNotSupported,
+                        "dropping {} is not supported; drop the type first",
+                        describe_part(dependency));
+    }
+    std::erase_if(type.checks,
+                  [&](const CheckConstraint& check) { return check.id == dependency.part_id; });
+    return editor_.put_object(std::move(type));
+  }
+
+  // Does nothing if the part is already gone.
+  Result<void> drop_table_part(TableSchema table, const Dependency& dependency,
+                               std::string_view description) {
+    using enum Dependency::Part;
+    if (dependency.part == kCheck || dependency.part == kIndex) {
+      if (find_completion_flag(table, dependency.part_id) == nullptr) return {};
+      TRY(check_dependent(table.id, describe_part(dependency), description));
+      return drop_constraint({table.id, dependency.part_id});
+    }
+    const auto column = std::ranges::find(table.columns, dependency.part_id, &ColumnSchema::id);
+    if (column == table.columns.end()) return {};
+    TRY(check_dependent(table.id, describe_part(dependency), description));
+    if (dependency.part == kColumn)
+      return drop_column(editor_, table.id, column - table.columns.begin(), cascades_);
+    if (column->identity != IdentityKind::kNone || column->is_generated()) {
+      return make_error(ErrorCode::kDependentObjectsStillExist,
+                        "cannot drop {} because column {} of table {} requires it", description,
+                        column->name, table.name);
+    }
+    column->default_sql.clear();
+    return editor_.put_object(std::move(table));
   }
 
   CatalogEditor& editor_;
   bool cascades_;
   std::set<ObjectId> targets_;
-  std::set<ObjectId> dropped_index_ids_;
+  std::set<ObjectId> dropped_ids_;
   int depth_ = 0;
 };
 
@@ -298,32 +320,27 @@ Result<void> drop_objects(CatalogEditor& editor, const ast::DropObjects& stateme
   for (const Relation& relation : relations) {
     const auto* index = std::get_if<IndexReference>(&relation);
     TRY(index != nullptr ? dropper.drop_constraint({index->table->id, index->index->id})
-                         : dropper.drop_relation(get_relation_id(relation)));
+                         : dropper.drop_object(get_relation_id(relation)));
   }
   return {};
 }
 
 Result<void> drop_unused_relation(CatalogEditor& editor, ObjectId id) {
-  return ObjectDropper(editor, /*cascades=*/false, {id}).drop_relation(id);
+  return ObjectDropper(editor, /*cascades=*/false, {id}).drop_object(id);
 }
 
-Result<void> drop_relations_with_dependents(CatalogEditor& editor, std::span<const ObjectId> ids) {
-  ObjectDropper dropper(editor, /*cascades=*/true, {ids.begin(), ids.end()});
+Result<void> drop_objects(CatalogEditor& editor, std::span<const ObjectId> ids, bool cascades) {
+  ObjectDropper dropper(editor, cascades, {ids.begin(), ids.end()});
   for (const ObjectId id : ids) {
-    TRY(dropper.drop_relation(id));
+    TRY(dropper.drop_object(id));
   }
   return {};
 }
 
-Result<void> drop_dependent_views(CatalogEditor& editor, ObjectId id, std::string_view description,
-                                  bool cascades) {
+Result<void> drop_empty_namespace(CatalogEditor& editor, ObjectId id, bool cascades) {
   return ObjectDropper(editor, cascades)
-      .drop_views(list_dependent_views(editor.get_catalog(), id), description);
-}
-
-Result<void> drop_dependent_expressions(CatalogEditor& editor, ObjectId id,
-                                        std::string_view description, bool cascades) {
-  return ObjectDropper(editor, cascades).drop_naming_expressions(id, description);
+      .drop_type_or_namespace(
+          id, fmt::format("schema {}", editor.get_catalog().get_namespace_name(id)));
 }
 
 Result<void> drop_constraint(CatalogEditor& editor, ConstraintId constraint, bool cascades) {
@@ -361,7 +378,7 @@ Result<void> drop_column(CatalogEditor& editor, ObjectId table_id, std::uint16_t
   erase_column(table, column_index);
   TRY(editor.put_object(std::move(table)));
   for (const SequenceSchema* sequence : old_catalog.list_owned_sequences(table_id)) {
-    if (sequence->owner_column_id == column.id) TRY(dropper.drop_relation(sequence->id));
+    if (sequence->owner_column_id == column.id) TRY(dropper.drop_object(sequence->id));
   }
   return {};
 }

@@ -12,16 +12,10 @@ Result<void> drop_objects(CatalogEditor& editor, const ast::DropObjects& stateme
 // Removes a table, view or sequence without cascading.
 Result<void> drop_unused_relation(CatalogEditor& editor, ObjectId id);
 
-// Takes the ids of tables, views and sequences.
-Result<void> drop_relations_with_dependents(CatalogEditor& editor, std::span<const ObjectId> ids);
+// Takes the ids of tables, views and sequences, and then those of types.
+Result<void> drop_objects(CatalogEditor& editor, std::span<const ObjectId> ids, bool cascades);
 
-// Removes the views that depend on the object id, which description names.
-Result<void> drop_dependent_views(CatalogEditor& editor, ObjectId id, std::string_view description,
-                                  bool cascades);
-
-// Removes the defaults, CHECK constraints and indexes that name the enumerated type or schema id.
-Result<void> drop_dependent_expressions(CatalogEditor& editor, ObjectId id,
-                                        std::string_view description, bool cascades);
+Result<void> drop_empty_namespace(CatalogEditor& editor, ObjectId id, bool cascades);
 
 // Removes an index, CHECK constraint or foreign key. Removing a primary key rewrites the table.
 Result<void> drop_constraint(CatalogEditor& editor, ConstraintId constraint, bool cascades);

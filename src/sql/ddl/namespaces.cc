@@ -1,19 +1,16 @@
 #include "sql/ddl/namespaces.h"
 
 #include "sql/ddl/drop.h"
-#include "sql/ddl/enums.h"
 #include "sql/ddl/role_commands.h"
-#include "sql/ddl/views.h"
 
 namespace quorate {
 namespace {
 
 Result<void> drop_namespace(CatalogEditor& editor, ObjectId id, bool cascades) {
   const Catalog& catalog = editor.get_catalog();
-  const std::vector<ObjectId> relation_ids =
-      catalog.list_member_ids<ViewSchema, TableSchema, SequenceSchema>(id);
-  const std::vector<ObjectId> enum_ids = catalog.list_member_ids<EnumSchema>(id);
-  if (const std::size_t member_count = relation_ids.size() + enum_ids.size(); member_count > 0) {
+  const std::vector<ObjectId> member_ids =
+      catalog.list_member_ids<ViewSchema, TableSchema, SequenceSchema, TypeSchema>(id);
+  if (!member_ids.empty()) {
     if (!cascades) {
       return make_error(ErrorCode::kDependentObjectsStillExist,
                         "cannot drop schema {} without CASCADE because it is not empty",
@@ -22,16 +19,10 @@ Result<void> drop_namespace(CatalogEditor& editor, ObjectId id, bool cascades) {
     editor.add_notice(ErrorCode::kSuccessfulCompletion, "drop cascades to the objects in schema {}",
                       catalog.get_namespace_name(id));
   }
-  TRY(drop_relations_with_dependents(editor, relation_ids));
-  for (const ObjectId enum_id : enum_ids) {
-    TRY(drop_enum(editor, *catalog.find_object<EnumSchema>(enum_id), cascades));
-  }
-  const std::string description = fmt::format("schema {}", catalog.get_namespace_name(id));
-  TRY(add_missing_dependencies(editor, id));
-  TRY(drop_dependent_views(editor, id, description, cascades));
-  TRY(drop_dependent_expressions(editor, id, description, cascades));
-  if (id == kPublicNamespaceId) TRY(editor.set_option({}, kDroppedPublicOptionName, ""));
-  return editor.erase_object(id);
+  TRY(drop_objects(editor, member_ids, cascades));
+  TRY(drop_empty_namespace(editor, id, cascades));
+  return id == kPublicNamespaceId ? editor.set_option({}, kDroppedPublicOptionName, "")
+                                  : Result<void>();
 }
 
 }  // namespace

@@ -10,7 +10,7 @@ Result<void> reindex_relation(CatalogEditor& editor, const ast::Reindex& stateme
                               bool is_standalone);
 
 // Rebuilds each index whose entries can depend on the names of types, through a cast between
-// regtype and text. Call after a type was created, renamed or dropped.
+// regtype and text. Call after a type was renamed or dropped.
 Result<void> rebuild_type_name_indexes(CatalogEditor& editor);
 
 // Two steps of an online rebuild. In between, the copy is built as a new index is. The second

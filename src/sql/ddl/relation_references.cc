@@ -24,46 +24,19 @@ bool has_relation_operand(const ast::Expression& expression) {
           call->name.name == "setval");
 }
 
+std::string* find_relation_name(ast::Expression& expression) {
+  if (!has_relation_operand(expression)) return nullptr;
+  auto* literal = std::get_if<ast::Literal>(&expression.operands.front().node);
+  return literal != nullptr && literal->kind == ast::Literal::Kind::kString ? &literal->text
+                                                                            : nullptr;
+}
+
 std::vector<std::string*> find_relation_names(ast::Expression& root) {
   std::vector<std::string*> names;
   visit_expressions(root, [&](ast::Expression& expression) {
-    if (!has_relation_operand(expression)) return;
-    auto* literal = std::get_if<ast::Literal>(&expression.operands.front().node);
-    if (literal != nullptr && literal->kind == ast::Literal::Kind::kString) {
-      names.push_back(&literal->text);
-    }
+    if (std::string* name = find_relation_name(expression)) names.push_back(name);
   });
   return names;
-}
-
-std::vector<std::string*> find_references(const Catalog& catalog, ast::Expression& root,
-                                          ObjectId relation_id) {
-  std::vector<std::string*> names = find_relation_names(root);
-  std::erase_if(names, [&](const std::string* name) {
-    return resolve_relation_text(catalog, *name).map(get_relation_id).value_or(0) != relation_id;
-  });
-  return names;
-}
-
-Result<void> rename_in_tables(CatalogEditor& editor, ObjectId relation_id,
-                              std::string_view new_literal) {
-  const Catalog& catalog = editor.get_catalog();
-  for (const TableSchema* old_table : catalog.list_objects<TableSchema>()) {
-    TableSchema table = *old_table;
-    bool is_changed = false;
-    for (std::string* sql : list_stored_expressions(table)) {
-      ast::Expression root = TRY(parse_stored_expression(*sql));
-      const std::vector<std::string*> names = find_references(catalog, root, relation_id);
-      if (names.empty()) continue;
-      for (std::string* name : names) {
-        *name = new_literal;
-      }
-      *sql = TRY(format_expression(root));
-      is_changed = true;
-    }
-    if (is_changed) TRY(editor.put_object(std::move(table)));
-  }
-  return {};
 }
 
 }  // namespace
@@ -84,19 +57,11 @@ Result<const SequenceSchema*> find_default_sequence(const Catalog& catalog,
   return get_relation_as<SequenceSchema>(TRY(resolve_relation_text(catalog, *names.front())));
 }
 
-Result<std::vector<ObjectId>> list_named_relations(const Catalog& catalog, std::string_view sql) {
-  std::vector<ObjectId> ids;
-  if (sql.empty()) return ids;
-  ast::Expression root = TRY(parse_stored_expression(sql));
-  for (const std::string* name : find_relation_names(root)) {
-    if (const Result<Relation> relation = resolve_relation_text(catalog, *name))
-      ids.push_back(get_relation_id(*relation));
-  }
-  return ids;
-}
-
-Result<bool> names_relation(const Catalog& catalog, std::string_view sql, ObjectId relation_id) {
-  return std::ranges::count(TRY(list_named_relations(catalog, sql)), relation_id) > 0;
+std::optional<ObjectId> find_named_relation(const Catalog& catalog, ast::Expression& expression) {
+  const std::string* name = find_relation_name(expression);
+  if (name == nullptr) return std::nullopt;
+  const Result<Relation> relation = resolve_relation_text(catalog, *name);
+  return relation ? std::optional(get_relation_id(*relation)) : std::nullopt;
 }
 
 Result<void> rename_relation(CatalogEditor& editor, const Relation& relation,
@@ -106,7 +71,13 @@ Result<void> rename_relation(CatalogEditor& editor, const Relation& relation,
   TRY(editor.check_unused_name(index != nullptr ? index->table->id : id, new_name));
   const std::string new_literal = format_qualified_name(
       get_stored_qualifier(editor.get_catalog().get_namespace_of(relation)), new_name);
-  TRY(rename_in_tables(editor, id, new_literal));
+  const Catalog& old_catalog = editor.get_catalog();
+  const auto rename_literal = [&](ast::Expression& expression) {
+    if (find_named_relation(old_catalog, expression) != id) return false;
+    *find_relation_name(expression) = new_literal;
+    return true;
+  };
+  TRY(rewrite_stored_expressions(editor, rename_literal));
   if (index != nullptr) {
     TableSchema table = editor.get_table(index->table->id);
     if (index->index->is_constraint()) TRY(check_constraint_name(table, new_name));

@@ -1,6 +1,6 @@
 #pragma once
 
-// The regclass literals in the stored expressions of tables, such as the argument of nextval. Each
+// The regclass literals in the stored expressions, such as the argument of nextval. Each
 // depends on its relation, and follows it through a rename.
 
 #include <string>
@@ -17,14 +17,12 @@ Result<std::string> format_nextval_call(std::string_view namespace_name,
 Result<const SequenceSchema*> find_default_sequence(const Catalog& catalog,
                                                     const ColumnSchema& column);
 
-// Returns whether sql, which may be empty, names relation_id.
-Result<bool> names_relation(const Catalog& catalog, std::string_view sql, ObjectId relation_id);
+// Returns the relation that one node of a stored expression names.
+[[nodiscard]] std::optional<ObjectId> find_named_relation(const Catalog& catalog,
+                                                          ast::Expression& expression);
 
 // Renames a table, view, sequence or index, and the literals in tables and views that name it.
 Result<void> rename_relation(CatalogEditor& editor, const Relation& relation,
                              const std::string& new_name);
-
-// Returns the existing relations that the literals of the stored expression sql name.
-Result<std::vector<ObjectId>> list_named_relations(const Catalog& catalog, std::string_view sql);
 
 }  // namespace quorate

@@ -199,8 +199,8 @@ Result<void> check_owner_change(CatalogEditor& editor, const ast::ChangeOwner& s
   }
   if (statement.kind == Kind::kSchema) TRY(editor.resolve_user_namespace(name.name));
   if (statement.kind == Kind::kType) {
-    TRY(resolve_enum(editor.get_catalog(), name.schema, name.name,
-                     editor.get_context().get_search_path()));
+    TRY(resolve_type_schema(editor.get_catalog(), name.schema, name.name,
+                            editor.get_context().get_search_path()));
   }
   return check_owner(editor, statement.role_name);
 }

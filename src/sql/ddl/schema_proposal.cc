@@ -47,7 +47,7 @@ ObjectOption make_frozen_option(const TableSchema& table, Duration timeout) {
 // Returns the objects, other than relations, that binding an expression can need.
 std::vector<CatalogObject> list_types_and_options(const Catalog& catalog) {
   std::vector<CatalogObject> objects;
-  for (const EnumSchema* schema : catalog.list_objects<EnumSchema>()) {
+  for (const TypeSchema* schema : catalog.list_objects<TypeSchema>()) {
     objects.emplace_back(*schema);
   }
   for (const NamespaceSchema* schema : catalog.list_objects<NamespaceSchema>()) {

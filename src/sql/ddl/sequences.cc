@@ -1,7 +1,9 @@
 #include "sql/ddl/sequences.h"
 
+#include <algorithm>
 #include <limits>
 
+#include "sql/ddl/dependencies.h"
 #include "sql/ddl/relation_references.h"
 
 namespace quorate {
@@ -17,9 +19,9 @@ constexpr IntegerRange kRangeOf = {std::numeric_limits<Integer>::min(),
                                    std::numeric_limits<Integer>::max()};
 
 Result<IntegerRange> get_type_range(Type type) {
-  if (type.id == TypeId::kInt2) return kRangeOf<std::int16_t>;
-  if (type.id == TypeId::kInt4) return kRangeOf<std::int32_t>;
-  if (type.id == TypeId::kInt8) return kRangeOf<std::int64_t>;
+  if (type.get_declared_id() == TypeId::kInt2) return kRangeOf<std::int16_t>;
+  if (type.get_declared_id() == TypeId::kInt4) return kRangeOf<std::int32_t>;
+  if (type.get_declared_id() == TypeId::kInt8) return kRangeOf<std::int64_t>;
   return make_error(ErrorCode::kInvalidParameterValue,
                     "sequence type must be smallint, integer, or bigint, not {}",
                     format_type(type));
@@ -78,7 +80,8 @@ Result<bool> is_identity_sequence(const Catalog& catalog, const SequenceSchema& 
   if (table == nullptr) return false;
   for (const ColumnSchema& column : table->columns) {
     if (column.id != sequence.owner_column_id || column.identity == IdentityKind::kNone) continue;
-    return names_relation(catalog, column.default_sql, sequence.id);
+    return std::ranges::count(TRY(list_named_objects(catalog, column.default_sql)), sequence.id) >
+           0;
   }
   return false;
 }

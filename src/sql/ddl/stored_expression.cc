@@ -30,7 +30,7 @@ constexpr std::string_view kDefaultClause = "DEFAULT expressions";
 ast::TypeName make_type_name(const Catalog& catalog, TypeId type) {
   const bool is_array = is_array_type(type) && !is_vector_type(type);
   const TypeInfo& info = get_type_info(is_array ? get_element_type(type) : type);
-  const EnumSchema* schema = catalog.find_enum(info.id);
+  const TypeSchema* schema = catalog.find_type_schema(info.id);
   if (schema == nullptr) return {.name = std::string(info.name), .is_array = is_array};
   return {.schema = get_stored_qualifier(catalog.get_namespace_of(schema->id)),
           .name = schema->name,
@@ -245,34 +245,51 @@ std::string* find_cast_literal(ast::Expression& expression, TypeId type, bool is
                                                                             : nullptr;
 }
 
-// Returns the value of expression if it is a valid literal of type, one of kNameTypes.
-std::optional<std::int64_t> resolve_name_literal(StatementContext& context,
-                                                 ast::Expression& expression, TypeId type) {
-  const std::string* text = find_cast_literal(expression, type);
+// Returns the type that expression names, if it is a valid regtype literal.
+std::optional<TypeId> resolve_type_literal(const Catalog& catalog, ast::Expression& expression) {
+  const std::string* text = find_cast_literal(expression, TypeId::kRegtype);
   if (text == nullptr) return std::nullopt;
-  const StoredSqlScope scope(context);
-  const Result<Value> value = parse_text({type}, *text, context.evaluation);
-  return value ? std::optional(value->get_integer()) : std::nullopt;
+  // An OID and a built-in type need no catalog.
+  if (const Result<Value> oid = parse_text({TypeId::kRegtype}, *text, EvaluationContext())) {
+    return static_cast<TypeId>(oid->get_integer());
+  }
+  const Result<TypeId> type = resolve_type_text(catalog, *text, kStoredSearchPath);
+  return type ? std::optional(*type) : std::nullopt;
 }
 
-// Returns whether expression is a cast or a regtype literal that has named the type of schema.
-bool rename_type_reference(StatementContext& context, ast::Expression& expression,
-                           const EnumSchema& schema, std::string_view new_name) {
-  auto* cast = std::get_if<ast::Cast>(&expression.node);
-  if (cast == nullptr) return false;
-  const std::string_view namespace_name = context.catalog->get_namespace_of(schema.id);
-  if (cast->type.schema == get_stored_qualifier(namespace_name) && cast->type.name == schema.name) {
-    cast->type.name = new_name;
-    return true;
+std::vector<std::string*> list_stored_expressions(TableSchema& table) {
+  std::vector<std::string*> expressions = list_row_expressions(table);
+  for (ColumnSchema& column : table.columns) {
+    if (!column.default_sql.empty()) expressions.push_back(&column.default_sql);
   }
-  const std::optional<std::int64_t> value =
-      resolve_name_literal(context, expression, TypeId::kRegtype);
-  if (!value) return false;
-  const auto type = static_cast<TypeId>(*value);
-  if (!is_enum_or_enum_array(type) || get_scalar_type(type) != schema.type) return false;
-  *find_cast_literal(expression, TypeId::kRegtype) =
-      format_qualified_name(namespace_name, new_name) + (type == schema.type ? "" : "[]");
-  return true;
+  return expressions;
+}
+
+std::vector<std::string*> list_stored_expressions(TypeSchema& type) {
+  std::vector<std::string*> expressions;
+  if (!type.default_sql.empty()) expressions.push_back(&type.default_sql);
+  for (CheckConstraint& check : type.checks) {
+    expressions.push_back(&check.sql);
+  }
+  return expressions;
+}
+
+template <typename Schema>
+Result<void> rewrite_objects(CatalogEditor& editor,
+                             absl::FunctionRef<bool(ast::Expression&)> rewrite_node) {
+  for (const Schema* old_schema : editor.get_catalog().list_objects<Schema>()) {
+    Schema schema = *old_schema;
+    bool is_changed = false;
+    for (std::string* sql : list_stored_expressions(schema)) {
+      ast::Expression root = TRY(parse_stored_expression(*sql));
+      bool is_rewritten = false;
+      visit_expressions(root, [&](ast::Expression& node) { is_rewritten |= rewrite_node(node); });
+      if (is_rewritten) *sql = TRY(format_expression(root));
+      is_changed |= is_rewritten;
+    }
+    if (is_changed) TRY(editor.put_object(std::move(schema)));
+  }
+  return {};
 }
 
 }  // namespace
@@ -311,18 +328,23 @@ Result<ast::Expression> parse_stored_expression(std::string_view sql) {
   return root;
 }
 
-Result<bool> names_type_or_namespace(StatementContext& context, std::string_view sql,
-                                     ObjectId object_id) {
-  if (sql.empty()) return false;
-  const auto* schema = context.catalog->find_object<EnumSchema>(object_id);
-  ast::Expression root = TRY(parse_stored_expression(sql));
-  bool is_named = false;
-  visit_expressions(root, [&](ast::Expression& expression) {
-    is_named |= schema != nullptr
-                    ? rename_type_reference(context, expression, *schema, schema->name)
-                    : resolve_name_literal(context, expression, TypeId::kRegnamespace) == object_id;
-  });
-  return is_named;
+std::optional<ObjectId> find_named_type(const Catalog& catalog, ast::Expression& expression) {
+  const auto* cast = std::get_if<ast::Cast>(&expression.node);
+  if (cast == nullptr) return std::nullopt;
+  if (const TypeSchema* schema = catalog.find_type_schema(cast->type.schema, cast->type.name))
+    return schema->id;
+  const CatalogObject* object =
+      catalog.find_type_object(resolve_type_literal(catalog, expression).value_or(TypeId::kNone));
+  return object == nullptr ? std::nullopt : std::optional(get_object_id(*object));
+}
+
+std::optional<ObjectId> find_named_namespace(const Catalog& catalog, ast::Expression& expression) {
+  const std::string* text = find_cast_literal(expression, TypeId::kRegnamespace);
+  if (text == nullptr) return std::nullopt;
+  if (const Result<Value> oid = parse_text({TypeId::kOid}, *text, EvaluationContext()))
+    return oid->get_integer();
+  const Result<std::vector<std::string>> names = split_identifiers(*text, '\0');
+  return names ? catalog.find_namespace(names->front()) : std::nullopt;
 }
 
 void visit_expressions(ast::Expression& expression,
@@ -346,8 +368,8 @@ Result<bool> is_check_immutable(StatementContext& context, const TableSchema& ta
 }
 
 Result<RowExpression> bind_default(StatementContext& context, const ColumnSchema& column) {
-  return RowExpression::create_from_stored_sql(column.default_sql, context, nullptr, column.type,
-                                               kDefaultClause);
+  return RowExpression::create_from_stored_sql(context.catalog->get_default_sql(column), context,
+                                               nullptr, column.type, kDefaultClause);
 }
 
 Result<std::string> format_check(StatementContext& context, const TableSchema& table,
@@ -367,7 +389,10 @@ Result<std::string> format_default(StatementContext& context, Type type,
                       "cannot use column reference in DEFAULT expression");
   }
   const auto* literal = std::get_if<ast::Literal>(&expression.node);
-  if (literal != nullptr && literal->kind == ast::Literal::Kind::kNull) return "";
+  if (literal != nullptr && literal->kind == ast::Literal::Kind::kNull) {
+    // It overrides the default of a domain.
+    return type.is_domain() ? "NULL" : "";
+  }
   return format_stored_expression(std::move(expression), context, nullptr, type, kDefaultClause);
 }
 
@@ -392,7 +417,7 @@ Result<void> analyze_index_expressions(StatementContext& context, const TableSch
   if (!index.predicate_sql.empty()) TRY(analyze_sql(index.predicate_sql, {TypeId::kBool}));
   for (IndexColumn& column : index.columns) {
     if (!column.expression) continue;
-    column.expression->result.type = TRY(analyze_sql(column.expression->sql, {}));
+    column.expression->result.type = TRY(analyze_sql(column.expression->sql, {})).get_base_type();
   }
   index.expression_inputs.assign(inputs.begin(), inputs.end());
   return {};
@@ -401,9 +426,9 @@ Result<void> analyze_index_expressions(StatementContext& context, const TableSch
 Result<void> define_generation(StatementContext& context, TableSchema& table,
                                std::size_t column_index, ast::Expression expression) {
   ColumnSchema& column = table.columns[column_index];
-  if (contains_expression(
-          TRY(bind_row_expression(expression, context, &table, column.type, kGenerationClause)),
-          is_mutable_node)) {
+  if (contains_expression(TRY(bind_row_expression(expression, context, &table,
+                                                  column.type.get_base_type(), kGenerationClause)),
+                          is_mutable_node)) {
     return make_error(ErrorCode::kInvalidObjectDefinition,
                       R"(the generation expression of column "{}" is not immutable)", column.name);
   }
@@ -455,12 +480,10 @@ std::vector<std::string*> list_row_expressions(TableSchema& table) {
   return expressions;
 }
 
-std::vector<std::string*> list_stored_expressions(TableSchema& table) {
-  std::vector<std::string*> expressions = list_row_expressions(table);
-  for (ColumnSchema& column : table.columns) {
-    if (!column.default_sql.empty()) expressions.push_back(&column.default_sql);
-  }
-  return expressions;
+Result<void> rewrite_stored_expressions(CatalogEditor& editor,
+                                        absl::FunctionRef<bool(ast::Expression&)> rewrite_node) {
+  TRY(rewrite_objects<TableSchema>(editor, rewrite_node));
+  return rewrite_objects<TypeSchema>(editor, rewrite_node);
 }
 
 Result<std::string> freeze_column_casts(StatementContext& context, const TableSchema& table,
@@ -503,14 +526,17 @@ Result<std::string> freeze_interval_default(StatementContext& context, const Col
          "::interval";
 }
 
-Result<std::string> rename_type_references(StatementContext& context, std::string_view sql,
-                                           const EnumSchema& schema, std::string_view new_name) {
-  ast::Expression root = TRY(parse_stored_expression(sql));
-  bool is_changed = false;
-  visit_expressions(root, [&](ast::Expression& expression) {
-    is_changed |= rename_type_reference(context, expression, schema, new_name);
-  });
-  return is_changed ? format_expression(root) : std::string(sql);
+bool rename_type_reference(const Catalog& catalog, ast::Expression& expression,
+                           const TypeSchema& schema, std::string_view new_name) {
+  if (find_named_type(catalog, expression) != schema.id) return false;
+  if (const std::optional<TypeId> type = resolve_type_literal(catalog, expression)) {
+    *find_cast_literal(expression, TypeId::kRegtype) =
+        format_qualified_name(catalog.get_namespace_of(schema.id), new_name) +
+        (type == schema.type ? "" : "[]");
+  } else {
+    std::get<ast::Cast>(expression.node).type.name = new_name;
+  }
+  return true;
 }
 
 Result<std::string> rename_column_references(std::string_view sql, std::string_view old_name,

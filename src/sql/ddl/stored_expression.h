@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "sql/binder/binding_trace.h"
+#include "sql/ddl/catalog_editor.h"
 #include "sql/evaluator/row_expression.h"
 
 namespace quorate {
@@ -19,10 +20,11 @@ Result<std::optional<std::string>> expand_name_array(const BindingTrace::Literal
 // Parses stored SQL, and expands those arrays, which earlier releases stored as one literal.
 Result<ast::Expression> parse_stored_expression(std::string_view sql);
 
-// Returns whether a cast or literal in sql, which may be empty, names the enumerated type or the
-// schema object_id.
-Result<bool> names_type_or_namespace(StatementContext& context, std::string_view sql,
-                                     ObjectId object_id);
+// Each returns the object that one node of a stored expression names, as a cast or as a literal.
+[[nodiscard]] std::optional<ObjectId> find_named_type(const Catalog& catalog,
+                                                      ast::Expression& expression);
+[[nodiscard]] std::optional<ObjectId> find_named_namespace(const Catalog& catalog,
+                                                           ast::Expression& expression);
 
 // Calls visit for expression and each of its descendants.
 void visit_expressions(ast::Expression& expression,
@@ -35,7 +37,7 @@ Result<RowExpression> bind_check(StatementContext& context, const TableSchema& t
 Result<bool> is_check_immutable(StatementContext& context, const TableSchema& table,
                                 std::string_view sql);
 
-// Requires a default_sql that is not empty.
+// Requires a Catalog::get_default_sql that is not empty.
 Result<RowExpression> bind_default(StatementContext& context, const ColumnSchema& column);
 
 // Both fail if expression is not valid in its clause, and return the SQL to store.
@@ -67,16 +69,18 @@ Result<const ColumnSchema*> find_generated_reader(StatementContext& context,
 
 // Returns the stored SQL that can name the columns of table.
 [[nodiscard]] std::vector<std::string*> list_row_expressions(TableSchema& table);
-// Returns those and the defaults.
-[[nodiscard]] std::vector<std::string*> list_stored_expressions(TableSchema& table);
+// Calls rewrite_node, which returns whether it has changed its argument, for each node of the
+// expressions of every table and domain.
+Result<void> rewrite_stored_expressions(CatalogEditor& editor,
+                                        absl::FunctionRef<bool(ast::Expression&)> rewrite_node);
 
 // Returns default_sql, which must not be empty, in a form that does not depend on the fields of an
 // interval type.
 Result<std::string> freeze_interval_default(StatementContext& context, const ColumnSchema& column);
 
-// context.catalog must have the old name of schema.
-Result<std::string> rename_type_references(StatementContext& context, std::string_view sql,
-                                           const EnumSchema& schema, std::string_view new_name);
+// Returns whether expression has named the type of schema. catalog must have its old name.
+bool rename_type_reference(const Catalog& catalog, ast::Expression& expression,
+                           const TypeSchema& schema, std::string_view new_name);
 
 Result<std::string> rename_column_references(std::string_view sql, std::string_view old_name,
                                              std::string_view new_name);

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "sql/ddl/relation_references.h"
+#include "sql/ddl/dependencies.h"
 
 namespace quorate {
 
@@ -10,7 +10,7 @@ Result<std::vector<const SequenceSchema*>> list_default_sequences(const Catalog&
                                                                   const TableSchema& table) {
   std::vector<const SequenceSchema*> sequences;
   for (const ColumnSchema& column : table.columns) {
-    for (const ObjectId id : TRY(list_named_relations(catalog, column.default_sql))) {
+    for (const ObjectId id : TRY(list_named_objects(catalog, column.default_sql))) {
       if (const auto* sequence = catalog.find_object<SequenceSchema>(id))
         sequences.push_back(sequence);
     }

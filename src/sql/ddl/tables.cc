@@ -7,6 +7,7 @@
 #include "sql/binder/binder.h"
 #include "sql/binder/collation.h"
 #include "sql/catalog/column_collation.h"
+#include "sql/catalog/object_names.h"
 #include "sql/catalog/relation_uses.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/sequences.h"
@@ -26,25 +27,6 @@ constexpr std::uint16_t kMaxColumns = 1600;
 // Returns a table without columns or trees.
 TableSchema make_table(CatalogEditor& editor, ObjectId id, const std::string& name) {
   return {.id = id, .name = name, .indexes = {{.id = editor.allocate_id()}}};
-}
-
-Result<void> check_storable(Type type) {
-  const TypeCategory category = get_type_info(type.id).category;
-  if (category != TypeCategory::kPseudo && category != TypeCategory::kUnknown) return {};
-  return make_error(ErrorCode::kInvalidTableDefinition, "a column cannot have pseudo-type {}",
-                    format_type(type));
-}
-
-Result<void> add_bare_column(TableSchema& table, ColumnSchema column) {
-  TRY(check_column_name(table, column.name));
-  if (table.next_column_id == kMaxColumns) {
-    return make_error(ErrorCode::kTooManyColumns, "tables can have at most {} columns",
-                      kMaxColumns);
-  }
-  TRY(check_storable(column.type));
-  column.id = table.next_column_id++;
-  table.columns.push_back(std::move(column));
-  return {};
 }
 
 // A default or generation expression can name its table and the table's sequences, so it is bound
@@ -128,7 +110,7 @@ Result<void> create_table_as(CatalogEditor& editor, const ast::CreateTableAs& st
   for (ColumnSchema& column : TRY(make_result_columns(*plan, statement.column_names))) {
     const plan::Collation collation =
         binder::derive_column_collation(plan->query.outputs[table.columns.size()]);
-    TRY(add_bare_column(table, std::move(column)));
+    TRY(add_bare_column(editor.get_catalog(), table, std::move(column)));
     TRY(set_collation(editor, table, table.columns.back(), collation == plan::Collation::kC));
   }
   TRY(replace_trees(editor.get_transaction(), table));
@@ -139,9 +121,29 @@ Result<void> create_table_as(CatalogEditor& editor, const ast::CreateTableAs& st
   return editor.put_object(std::move(table));
 }
 
+Result<void> check_storable(const Catalog& catalog, Type type) {
+  const TypeCategory category = get_type_info(get_scalar_type(type.id)).category;
+  if (category != TypeCategory::kPseudo && category != TypeCategory::kUnknown)
+    return check_not_row_type(catalog, type.id);
+  return make_error(ErrorCode::kInvalidTableDefinition, "a column cannot have pseudo-type {}",
+                    format_type(type));
+}
+
+Result<void> add_bare_column(const Catalog& catalog, TableSchema& table, ColumnSchema column) {
+  TRY(check_column_name(table, column.name));
+  if (table.next_column_id == kMaxColumns) {
+    return make_error(ErrorCode::kTooManyColumns, "tables can have at most {} columns",
+                      kMaxColumns);
+  }
+  TRY(check_storable(catalog, column.type));
+  column.id = table.next_column_id++;
+  table.columns.push_back(std::move(column));
+  return {};
+}
+
 Result<void> append_column(CatalogEditor& editor, TableSchema& table,
                            const ast::ColumnDefinition& definition) {
-  TRY(add_bare_column(table,
+  TRY(add_bare_column(editor.get_catalog(), table,
                       {.name = definition.name,
                        .type = TRY(resolve_column_type(editor.get_context(), definition.type)),
                        .is_not_null = definition.is_not_null,
@@ -175,7 +177,7 @@ Result<void> check_column_name(const TableSchema& table, std::string_view name) 
 Result<Type> resolve_column_type(const StatementContext& context, const ast::TypeName& name) {
   Result<Type> type = resolve_type_name(context, name);
   if (type) {
-    TRY(check_storable(*type));
+    TRY(check_storable(*context.catalog, *type));
   } else {
     type.error()->position = name.position;
   }

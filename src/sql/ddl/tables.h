@@ -21,4 +21,10 @@ Result<Type> resolve_column_type(const StatementContext& context, const ast::Typ
 Result<void> set_collation(CatalogEditor& editor, const TableSchema& table,
                            const ColumnSchema& column, bool is_c_collation);
 
+// Fails unless a column can have type.
+Result<void> check_storable(const Catalog& catalog, Type type);
+
+// Checks the name and the type of column, and appends it with a new id.
+Result<void> add_bare_column(const Catalog& catalog, TableSchema& table, ColumnSchema column);
+
 }  // namespace quorate

@@ -7,6 +7,7 @@
 #include "sql/binder/binder.h"
 #include "sql/catalog/object_names.h"
 #include "sql/ddl/stored_expression.h"
+#include "sql/ddl/tables.h"
 #include "sql/parser/keywords.h"
 #include "sql/parser/parser.h"
 
@@ -103,7 +104,7 @@ Result<ViewSchema> rename_in_literals(StatementContext& context, ViewSchema view
                                       ObjectId object_id, std::string_view new_literal) {
   const StoredSqlScope scope(context);
   const BindingTrace trace = TRY(trace_query(context, view.sql, &view));
-  const auto* schema = context.catalog->find_object<EnumSchema>(object_id);
+  const auto* schema = context.catalog->find_object<TypeSchema>(object_id);
   std::map<int, std::string> values;
   for (const auto& [position, literal] : trace.literals) {
     if (literal.relation_id == object_id) values.emplace(position, new_literal);
@@ -183,6 +184,10 @@ Result<void> create_view(CatalogEditor& editor, const ast::CreateView& statement
   }
   ViewSchema view{.name = statement.name.name,
                   .columns = TRY(make_result_columns(plan, statement.column_names))};
+  for (const ColumnSchema& column : view.columns) {
+    if (is_record_type(get_scalar_type(column.type.id)))
+      TRY(check_storable(editor.get_catalog(), column.type));
+  }
   view.sql = freeze_names(statement.query_sql,
                           TRY(trace_query(editor.get_context(), statement.query_sql, &limits)));
   const BindingTrace trace = TRY(trace_query(editor.get_context(), view.sql, &limits));

@@ -117,6 +117,7 @@ struct Subquery {
 
 // `(operands[0]).name`
 struct FieldSelection {
+  // Empty for `*`.
   std::string name;
 };
 

@@ -207,8 +207,9 @@ Result<ast::DdlStatement> convert_comment(const CommentStmt& statement) {
                              "COMMENT"};
   }
   const ObjectKindName* kind = find_object_kind(statement.objtype);
-  TRY(reject_unsupported({{kind == nullptr && statement.objtype != OBJECT_COLUMN,
-                           "a comment on an object other than a schema, relation or column"}}));
+  TRY(reject_unsupported(
+      {{kind == nullptr && statement.objtype != OBJECT_COLUMN,
+        "a comment on an object other than a schema, type, relation or column"}}));
   ast::SetComment result{.text = copy_string(statement.comment)};
   std::vector<std::string> parts = convert_strings(&cast_node<List>(statement.object));
   if (kind != nullptr) {
@@ -368,7 +369,7 @@ std::string convert_value_to_text(const Node* node) {
 
 Result<std::optional<ast::DdlStatement>> convert_ddl_statement(const Node* node,
                                                                std::string_view statement_text) {
-  if (std::optional<ast::DdlStatement> statement = TRY(convert_enum_statement(node))) {
+  if (std::optional<ast::DdlStatement> statement = TRY(convert_type_statement(node))) {
     return statement;
   }
   switch (get_tag(node)) {

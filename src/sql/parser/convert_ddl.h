@@ -52,8 +52,8 @@ Result<std::optional<ast::DdlStatement>> convert_role_statement(const Node* node
 Result<std::optional<ast::DdlStatement>> convert_ddl_statement(const Node* node,
                                                                std::string_view statement_text);
 
-// Returns nullopt unless node is a statement about an enumerated type.
-Result<std::optional<ast::DdlStatement>> convert_enum_statement(const Node* node);
+// Returns nullopt unless node is a statement about a type or domain.
+Result<std::optional<ast::DdlStatement>> convert_type_statement(const Node* node);
 
 // For AT_AddIdentity and AT_SetIdentity.
 Result<ast::SetColumnIdentity> convert_identity_change(const AlterTableCmd& command);

@@ -271,8 +271,9 @@ Result<Expression> convert_indirection(const A_Indirection& node, int depth) {
   Expression result = TRY(convert_expression(node.arg, depth));
   for (const Node* step : get_elements(node.indirection)) {
     const int location = result.position - 1;
-    if (get_tag(step) == T_A_Star) return make_unsupported_error("(expression).*", location);
-    if (get_tag(step) == T_A_Indices) {
+    if (get_tag(step) == T_A_Star) {
+      result = make_expression(ast::FieldSelection{}, location, std::move(result));
+    } else if (get_tag(step) == T_A_Indices) {
       result = TRY(convert_subscript(std::move(result), cast_node<A_Indices>(step), depth));
     } else {
       result = make_expression(ast::FieldSelection{std::string(get_string(step))}, location,

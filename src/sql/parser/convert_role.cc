@@ -86,7 +86,7 @@ Result<std::optional<ast::DdlStatement>> convert_owner_change(const Node* node,
               .role_name = convert_role_name(*commands[0]->newowner)};
   } else if (get_tag(node) == T_AlterOwnerStmt) {
     const auto& statement = cast_node<AlterOwnerStmt>(node);
-    if (statement.objectType == OBJECT_TYPE) {
+    if (statement.objectType == OBJECT_TYPE || statement.objectType == OBJECT_DOMAIN) {
       change = {.kind = ast::ChangeOwner::Kind::kType,
                 .name = TRY(convert_qualified_name(&cast_node<List>(statement.object)))};
     } else if (statement.objectType == OBJECT_SCHEMA) {

@@ -269,15 +269,44 @@ struct AddEnumValue {
   bool if_not_exists = false;
 };
 
-struct RenameEnum {
+struct CreateComposite {
   QualifiedName name;
-  std::string new_name;
+  // Only name and type are set.
+  std::vector<ColumnDefinition> columns;
 };
 
-struct DropEnums {
+struct CreateDomain {
+  QualifiedName name;
+  // The base type and the constraints, as those of one column. Only CHECK constraints are listed.
+  TableElements elements;
+};
+
+struct AlterDomain {
+  QualifiedName name;
+  // The names of columns are unused.
+  std::variant<SetColumnDefault, SetColumnNotNull, CheckDefinition, DropConstraint,
+               ValidateConstraint, RenameConstraint>
+      action;
+};
+
+struct RenameType {
+  QualifiedName name;
+  std::string new_name;
+  // Here and below, the statement says DOMAIN instead of TYPE.
+  bool requires_domain = false;
+};
+
+struct SetTypeComment {
+  QualifiedName name;
+  std::string text;
+  bool requires_domain = false;
+};
+
+struct DropTypes {
   std::vector<QualifiedName> names;
   bool if_exists = false;
   bool cascades = false;
+  bool requires_domain = false;
 };
 
 struct CreateNamespace {
@@ -302,8 +331,9 @@ struct SetNamespaceComment {
 struct DdlStatement {
   std::variant<CreateTable, CreateTableAs, CreateIndex, Reindex, CreateView, CreateSequence,
                AlterSequence, DropObjects, Truncate, AlterTable, RenameObject, SetComment,
-               CreateEnum, AddEnumValue, RenameEnum, DropEnums, DefineRole, DropRoles,
-               ChangePrivileges, ChangeOwner, CreateNamespace, DropNamespaces, SetNamespaceComment>
+               CreateEnum, AddEnumValue, RenameType, DropTypes, DefineRole, DropRoles,
+               ChangePrivileges, ChangeOwner, CreateNamespace, DropNamespaces, SetNamespaceComment,
+               CreateComposite, CreateDomain, AlterDomain, SetTypeComment>
       body;
   // The command tag, such as "DROP INDEX".
   std::string tag;

@@ -90,7 +90,8 @@ class NodeFormatter {
   }
 
   Result<std::string> operator()(const ast::FieldSelection& field) const {
-    return fmt::format("({}).{}", operands_[0], quote_identifier(field.name));
+    return fmt::format("({}).{}", operands_[0],
+                       field.name.empty() ? "*" : quote_identifier(field.name));
   }
 
   Result<std::string> operator()(ast::Construct construct) const {
@@ -165,15 +166,25 @@ class NodeFormatter {
   std::span<const std::string> operands_;
 };
 
-}  // namespace
-
-Result<std::string> format_expression(const ast::Expression& expression) {
+Result<std::string> format_tree(const ast::Expression& expression, bool is_domain_check) {
+  if (is_domain_check && std::holds_alternative<ast::ColumnReference>(expression.node))
+    return "VALUE";
   std::vector<std::string> operands;
   operands.reserve(expression.operands.size());
   for (const ast::Expression& operand : expression.operands) {
-    operands.push_back(TRY(format_expression(operand)));
+    operands.push_back(TRY(format_tree(operand, is_domain_check)));
   }
   return std::visit(NodeFormatter(operands), expression.node);
+}
+
+}  // namespace
+
+Result<std::string> format_expression(const ast::Expression& expression) {
+  return format_tree(expression, /*is_domain_check=*/false);
+}
+
+Result<std::string> format_domain_check(const ast::Expression& condition) {
+  return format_tree(condition, /*is_domain_check=*/true);
 }
 
 }  // namespace quorate

@@ -12,4 +12,7 @@ namespace quorate {
 // DEFAULT and CHECK expressions. Fails for subqueries, aggregate clauses and window functions.
 Result<std::string> format_expression(const ast::Expression& expression);
 
+// Like format_expression, but spells the column reference VALUE.
+Result<std::string> format_domain_check(const ast::Expression& condition);
+
 }  // namespace quorate

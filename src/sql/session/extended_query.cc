@@ -336,7 +336,7 @@ class ExtendedQuery final : public Batch {
       const std::optional<std::string_view>& bytes = request.parameters[index];
       if (!bytes) continue;
       if (types[index].id == TypeId::kRegclass || types[index].id == TypeId::kRegtype ||
-          is_enum_or_enum_array(types[index].id)) {
+          is_user_type(types[index].id)) {
         TRY(session_.transactions.refresh_catalog());
       }
       Result<Value> value = get_format(request.parameter_formats, index) == ValueFormat::kText

@@ -136,7 +136,8 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::Prepare& statem
   types.reserve(statement.parameter_types.size());
   TRY(transactions_.refresh_catalog());
   for (const ast::TypeName& name : statement.parameter_types) {
-    types.push_back({TRY(resolve_type_name(context_, name)).id});
+    const Type type = TRY(resolve_type_name(context_, name));
+    types.push_back(type.is_domain() ? type : Type{type.id});
   }
   auto parsed =
       std::make_shared<ParsedStatement>(portal.statement->get_parsed().get_source(),

@@ -7,6 +7,8 @@
 #include <utility>
 
 #include "sql/catalog/object_names.h"
+#include "sql/parser/format.h"
+#include "sql/parser/parser.h"
 #include "sql/plan/privileges.h"
 #include "sql/system/catalog_listing.h"
 #include "sql/system/definitions.h"
@@ -108,6 +110,9 @@ Result<Value> evaluate_get_constraintdef(StatementContext& context, Arguments ar
   if (constraint->check != nullptr) {
     check = *std::exchange(constraint->check, &check);
     check.sql = TRY(format_visible_expression(context, check.sql));
+    if (constraint->domain != nullptr) {
+      check.sql = TRY(format_domain_check(TRY(parse_expression(check.sql))));
+    }
   }
   return make_value(format_constraint_definition(
                         *constraint, format_visible_table(context, constraint->index.table)) +
@@ -140,6 +145,12 @@ Value find_comment(const StatementContext& context, const Value& relation_id,
 
 // The optional argument is the catalog table that lists the object.
 Result<Value> evaluate_obj_description(StatementContext& context, Arguments arguments) {
+  const TypeSchema* type =
+      context.catalog->find_type_schema(static_cast<TypeId>(arguments[0].get_integer()));
+  if (type != nullptr && !type->comment.empty() &&
+      (arguments.size() == 1 || arguments[1].get_string() == "pg_type")) {
+    return make_value(type->comment);
+  }
   const std::string_view text =
       get_namespace_comment(*context.catalog, get_object_id(arguments[0]));
   if (arguments.size() == 2 &&

@@ -115,6 +115,14 @@ RelationEntry describe_relation(const Catalog& catalog, const SequenceSchema& se
           .comment = sequence.comment};
 }
 
+RelationEntry describe_relation(const Catalog& catalog, const TypeSchema& type) {
+  return {.id = type.id,
+          .name = type.name,
+          .namespace_name = catalog.get_namespace_of(type.id),
+          .kind = RelationKind::kCompositeType,
+          .columns = type.columns};
+}
+
 RelationEntry describe_relation(const VirtualTable& table) {
   return {.id = table.id,
           .name = table.name,
@@ -153,6 +161,9 @@ std::vector<RelationEntry> list_relations(const StatementContext& context) {
   for (const SequenceSchema* sequence : list_schemas<SequenceSchema>(context)) {
     relations.push_back(describe_relation(catalog, *sequence));
   }
+  for (const TypeSchema* type : list_schemas<TypeSchema>(context)) {
+    if (is_composite_type(type->type)) relations.push_back(describe_relation(catalog, *type));
+  }
   for (const auto& [name, table] : context.catalog->get_system_objects().get_tables()) {
     relations.push_back(describe_relation(table));
   }
@@ -164,6 +175,10 @@ std::optional<RelationEntry> find_relation_entry(const Catalog& catalog, ObjectI
     return describe_relation(catalog, *view);
   if (const auto* sequence = catalog.find_object<SequenceSchema>(id)) {
     return describe_relation(catalog, *sequence);
+  }
+  if (const auto* type = catalog.find_object<TypeSchema>(id);
+      type != nullptr && is_composite_type(type->type)) {
+    return describe_relation(catalog, *type);
   }
   const auto* table = catalog.find_object<TableSchema>(id);
   if (table == nullptr) table = catalog.find_owning_table(id);
@@ -212,6 +227,10 @@ std::vector<CommentEntry> list_comments(const StatementContext& context) {
       entries.push_back({relation.id, get_attribute_number(column), column.comment});
     }
   }
+  for (const TypeSchema* type : list_schemas<TypeSchema>(context)) {
+    if (!type->comment.empty())
+      entries.push_back({get_oid(type->type), 0, type->comment, kPgTypeId});
+  }
   for (const NamespaceEntry& entry : list_namespaces(context)) {
     const std::string_view text = get_namespace_comment(*context.catalog, entry.id);
     if (!text.empty()) entries.push_back({entry.id, 0, text, kPgNamespaceId});
@@ -237,11 +256,21 @@ std::vector<ConstraintEntry> list_constraints(const StatementContext& context) {
   return entries;
 }
 
-std::optional<ConstraintEntry> find_constraint_entry(const Catalog& catalog, ObjectId id) {
+std::vector<ConstraintEntry> list_domain_constraints(const Catalog& catalog) {
   std::vector<ConstraintEntry> entries;
-  if (const TableSchema* table = catalog.find_owning_table(id)) {
-    add_table_constraints(catalog, *table, entries);
+  for (const TypeSchema* type : catalog.list_objects<TypeSchema>()) {
+    for (const CheckConstraint& check : type->checks) {
+      entries.push_back({.id = check.id, .name = check.name, .check = &check, .domain = type});
+    }
   }
+  return entries;
+}
+
+std::optional<ConstraintEntry> find_constraint_entry(const Catalog& catalog, ObjectId id) {
+  const TableSchema* table = catalog.find_owning_table(id);
+  if (table == nullptr) return find_entry(list_domain_constraints(catalog), id);
+  std::vector<ConstraintEntry> entries;
+  add_table_constraints(catalog, *table, entries);
   return find_entry(entries, id);
 }
 
@@ -269,14 +298,15 @@ std::vector<RoleSchema> list_roles(const StatementContext& context) {
 }
 
 std::string get_type_name(const StatementContext& context, TypeId type) {
-  const EnumSchema* schema = context.catalog->find_enum(get_scalar_type(type));
-  if (schema == nullptr) return std::string(get_type_info(type).name);
-  return (is_array_type(type) ? "_" : "") + schema->name;
+  const CatalogObject* object = context.catalog->find_type_object(type);
+  if (object == nullptr) return std::string(get_type_info(type).name);
+  return fmt::format("{}{}", is_array_type(type) ? "_" : "", get_object_name(*object));
 }
 
 ObjectId get_type_namespace_id(const Catalog& catalog, TypeId type) {
-  const EnumSchema* schema = catalog.find_enum(get_scalar_type(type));
-  return schema == nullptr ? kSystemNamespaceId : catalog.get_namespace_id_of(schema->id);
+  const CatalogObject* object = catalog.find_type_object(type);
+  return object == nullptr ? kSystemNamespaceId
+                           : catalog.get_namespace_id_of(get_object_id(*object));
 }
 
 char get_storage_code(TypeId type) {

@@ -17,6 +17,7 @@ namespace quorate {
 inline constexpr ObjectId kDatabaseId = 1;
 
 // OIDs that are fixed in PostgreSQL.
+inline constexpr ObjectId kPgTypeId = 1247;
 inline constexpr ObjectId kPgClassId = 1259;
 inline constexpr ObjectId kPgAttrdefId = 2604;
 inline constexpr ObjectId kPgConstraintId = 2606;
@@ -30,7 +31,13 @@ inline constexpr std::int32_t kUtf8EncodingId = 6;
 using NamespaceEntry = NamedObject;
 
 // Each value is the pg_class.relkind code.
-enum class RelationKind : char { kTable = 'r', kIndex = 'i', kSequence = 'S', kView = 'v' };
+enum class RelationKind : char {
+  kTable = 'r',
+  kIndex = 'i',
+  kSequence = 'S',
+  kView = 'v',
+  kCompositeType = 'c'
+};
 
 struct RelationEntry {
   ObjectId id = 0;
@@ -79,6 +86,8 @@ struct ConstraintEntry {
   const ForeignKey* foreign_key = nullptr;
   // For a foreign key, the column that each of columns refers to.
   ColumnList referenced_columns;
+  // Set instead of table for the CHECK constraint of a domain.
+  const TypeSchema* domain = nullptr;
 
   [[nodiscard]] bool is_validated() const {
     if (check != nullptr) return check->is_validated;
@@ -113,7 +122,9 @@ std::vector<RelationEntry> list_relations(const StatementContext& context);
 std::vector<ColumnEntry> list_columns(const StatementContext& context);
 std::vector<DefaultEntry> list_defaults(const StatementContext& context);
 std::vector<IndexReference> list_indexes(const StatementContext& context);
+// The first lists those of tables.
 std::vector<ConstraintEntry> list_constraints(const StatementContext& context);
+std::vector<ConstraintEntry> list_domain_constraints(const Catalog& catalog);
 std::vector<CommentEntry> list_comments(const StatementContext& context);
 std::vector<OwnedSequenceEntry> list_owned_sequences(const StatementContext& context);
 // Includes the superuser of the cluster file, but not PUBLIC.

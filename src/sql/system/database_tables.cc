@@ -14,16 +14,49 @@ namespace {
 using enum TypeId;
 constexpr std::nullopt_t kNull = std::nullopt;
 
-std::vector<TypeInfo> list_types(const StatementContext& context) {
-  std::vector<TypeInfo> types(get_all_types().begin(), get_all_types().end());
-  for (const EnumSchema* schema : list_schemas<EnumSchema>(context)) {
-    const TypeInfo& type = types.emplace_back(get_type_info(schema->type));
-    types.push_back(get_type_info(type.array_type.value_or(type.id)));
+struct TypeEntry : TypeInfo {
+  // The base type of a domain, or else id.
+  TypeId value_type;
+  const TypeSchema* domain = nullptr;
+};
+
+void add_user_type(const Catalog& catalog, TypeId id, std::vector<TypeEntry>& types) {
+  const Type type = catalog.get_declared_type(id);
+  const TypeInfo base = get_type_info(type.id);
+  TypeEntry entry{get_type_info(id), type.id,
+                  type.is_domain() ? catalog.find_type_schema(id) : nullptr};
+  entry.category = base.category;
+  entry.length = base.length;
+  if (!base.array_type) entry.array_type.reset();
+  types.push_back(entry);
+  if (entry.array_type && base.array_type)
+    types.push_back({get_type_info(*entry.array_type), *base.array_type});
+}
+
+std::vector<TypeEntry> list_types(const StatementContext& context) {
+  std::vector<TypeEntry> types;
+  for (const TypeInfo& type : get_all_types()) {
+    types.push_back({type, type.id});
+  }
+  for (const CatalogObject* object : context.catalog->list_all_objects()) {
+    const auto* schema = std::get_if<TypeSchema>(object);
+    const TypeId id = schema != nullptr
+                          ? schema->type
+                          : make_user_type(UserTypeKind::kComposite, get_object_id(*object));
+    if (context.catalog->find_type_object(id) != nullptr)
+      add_user_type(*context.catalog, id, types);
   }
   return types;
 }
 
-char get_type_kind(const TypeInfo& type) {
+std::optional<std::string_view> get_domain_default(const TypeEntry& type) {
+  if (type.domain == nullptr || type.domain->default_sql.empty()) return std::nullopt;
+  return type.domain->default_sql;
+}
+
+char get_type_kind(const TypeEntry& type) {
+  if (type.domain != nullptr) return 'd';
+  if (type.category == TypeCategory::kComposite) return 'c';
   if (type.category == TypeCategory::kEnum) return 'e';
   return type.category == TypeCategory::kPseudo || type.id == kUnknown ? 'p' : 'b';
 }
@@ -38,7 +71,7 @@ std::string_view get_input_function(const TypeInfo& type) {
 }
 
 void add_pg_type(SystemObjects& objects) {
-  using Item = TypeInfo;
+  using Item = TypeEntry;
   add_virtual_table<Item>(
       objects, {1247, "pg_type"}, list_types,
       {{"oid", kOid, [](const Item& item) { return get_oid(item.id); }},
@@ -57,17 +90,29 @@ void add_pg_type(SystemObjects& objects) {
        {"typispreferred", kBool, &Item::is_preferred},
        {"typisdefined", kBool, true},
        {"typdelim", kChar, ','},
-       {"typrelid", kOid, 0},
+       {"typrelid", kOid,
+        [](const Item& item) {
+          return is_composite_type(item.id) ? get_type_object_id(item.id) : 0;
+        }},
        {"typelem", kOid, [](const Item& item) { return get_optional_oid(item.element_type); }},
        {"typarray", kOid, [](const Item& item) { return get_optional_oid(item.array_type); }},
        {"typinput", kRegproc, get_input_function},
-       {"typstorage", kChar, [](const Item& item) { return get_storage_code(item.id); }},
-       {"typnotnull", kBool, false},
-       {"typbasetype", kOid, 0},
-       {"typtypmod", kInt4, kNoTypmod},
+       {"typstorage", kChar, [](const Item& item) { return get_storage_code(item.value_type); }},
+       {"typnotnull", kBool,
+        [](const Item& item) { return item.domain && item.domain->is_not_null; }},
+       {"typbasetype", kOid,
+        [](const Item& item) {
+          return item.domain ? get_oid(item.domain->base_type.get_declared_id()) : 0;
+        }},
+       {"typtypmod", kInt4,
+        [](const Item& item) {
+          return item.domain && !item.domain->base_type.is_domain() ? item.domain->base_type.typmod
+                                                                    : kNoTypmod;
+        }},
        {"typndims", kInt4, 0},
-       {"typcollation", kOid, [](const Item& item) { return get_collation_id(item.id); }},
-       {"typdefault", kText, kNull},
+       {"typcollation", kOid, [](const Item& item) { return get_collation_id(item.value_type); }},
+       {"typdefaultbin", kText, get_domain_default},
+       {"typdefault", kText, get_domain_default},
        {"typacl", kTextArray, kNull}});
 }
 
@@ -81,7 +126,7 @@ struct EnumLabelEntry {
 
 std::vector<EnumLabelEntry> list_enum_labels(const StatementContext& context) {
   std::vector<EnumLabelEntry> entries;
-  for (const EnumSchema* schema : list_schemas<EnumSchema>(context)) {
+  for (const TypeSchema* schema : list_schemas<TypeSchema>(context)) {
     double sort_order = 0;
     for (const std::string& value : schema->values) {
       entries.push_back(

@@ -45,11 +45,11 @@ std::string quote_access_name(std::string_view name) {
 }  // namespace
 
 std::string format_type(const Catalog& catalog, Type type, bool is_qualified) {
-  const EnumSchema* schema = catalog.find_enum(get_scalar_type(type.id));
-  if (schema == nullptr) return format_declared_type(type);
-  return format_qualified_name(is_qualified ? catalog.get_namespace_of(schema->id) : "",
-                               schema->name) +
-         (is_array_type(type.id) ? "[]" : "");
+  const CatalogObject* object = catalog.find_type_object(type.get_declared_id());
+  if (object == nullptr) return format_declared_type(type);
+  return format_qualified_name(is_qualified ? catalog.get_namespace_of(get_object_id(*object)) : "",
+                               get_object_name(*object)) +
+         (is_array_type(type.get_declared_id()) ? "[]" : "");
 }
 
 std::string format_index_key(const TableSchema& table, const IndexColumn& column) {

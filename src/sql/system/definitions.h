@@ -41,7 +41,7 @@ std::optional<std::vector<std::string>> format_access_list(const StatementContex
                                                            ObjectId id,
                                                            std::string_view object_code);
 
-// Like format_declared_type, but with the name of an enumerated type.
+// Like format_declared_type, but with the name of a user type.
 [[nodiscard]] std::string format_type(const Catalog& catalog, Type type, bool is_qualified);
 
 // Returns the SQL of the predicate, which can be empty, and of the key expressions.

@@ -1,8 +1,10 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
+#include <map>
 #include <set>
 
+#include "sql/ddl/dependencies.h"
 #include "sql/ddl/relation_references.h"
 #include "sql/system/catalog_listing.h"
 #include "sql/system/definitions.h"
@@ -21,7 +23,7 @@ constexpr char kAutomatic = 'a';
 constexpr char kInternal = 'i';
 
 // A class is the id of the catalog table that lists the object.
-struct Dependency {
+struct DependencyEntry {
   ObjectId class_id = 0;
   ObjectId id = 0;
   ObjectId referenced_class_id = 0;
@@ -30,14 +32,36 @@ struct Dependency {
   std::int16_t referenced_attribute_number = 0;
 };
 
-using Dependencies = std::vector<Dependency>;
+using Dependencies = std::vector<DependencyEntry>;
 
-void add_named_relations(const Catalog& catalog, ObjectId class_id, ObjectId id,
-                         std::string_view sql, Dependencies& entries) {
-  for (const ObjectId relation_id :
-       list_named_relations(catalog, sql).value_or(std::vector<ObjectId>())) {
-    entries.push_back({class_id, id, kPgClassId, relation_id});
+// Returns the class and the OID of the type, relation or schema id.
+std::pair<ObjectId, ObjectId> get_object_address(const Catalog& catalog, ObjectId id) {
+  if (const auto* type = catalog.find_object<TypeSchema>(id))
+    return {kPgTypeId, get_oid(type->type)};
+  return {catalog.get_namespace_name(id).empty() ? kPgClassId : kPgNamespaceId, id};
+}
+
+Result<void> add_definition_dependencies(const StatementContext& context, Dependencies& entries) {
+  using enum Dependency::Part;
+  std::map<std::pair<ObjectId, ObjectId>, ObjectId> default_numbers;
+  for (const DefaultEntry& entry : list_defaults(context)) {
+    default_numbers[{entry.relation.id, entry.column->id}] = entry.number;
   }
+  for (const Dependency& dependency : TRY(list_dependencies(*context.catalog))) {
+    // pg_dump cannot separate a column or a generation expression from its owner.
+    std::pair dependent = get_object_address(*context.catalog, get_object_id(*dependency.owner));
+    if (dependency.part == kCheck || dependency.part == kIndex) {
+      dependent = {dependency.part == kCheck ? kPgConstraintId : kPgClassId, dependency.part_id};
+    } else if (dependency.part == kDefault) {
+      const auto number = default_numbers.find({dependent.second, dependency.part_id});
+      // An identity column has no row in pg_attrdef.
+      if (number == default_numbers.end()) continue;
+      dependent = {kPgAttrdefId, number->second};
+    }
+    const auto [class_id, id] = get_object_address(*context.catalog, dependency.referenced_id);
+    entries.push_back({dependent.first, dependent.second, class_id, id});
+  }
+  return {};
 }
 
 void add_sequence_dependencies(const StatementContext& context, Dependencies& entries) {
@@ -50,33 +74,22 @@ void add_sequence_dependencies(const StatementContext& context, Dependencies& en
                        is_identity ? kInternal : kAutomatic, get_attribute_number(*column)});
   }
   for (const DefaultEntry& entry : list_defaults(context)) {
-    // pg_dump cannot separate a generation expression from its table.
-    add_named_relations(*context.catalog, kPgClassId, entry.relation.id,
-                        entry.column->generation_sql, entries);
     if (entry.column->is_generated()) continue;
     entries.push_back({kPgAttrdefId, entry.number, kPgClassId, entry.relation.id, kAutomatic,
                        entry.attribute_number});
-    add_named_relations(*context.catalog, kPgAttrdefId, entry.number, entry.column->default_sql,
-                        entries);
   }
 }
 
 void add_table_part_dependencies(const StatementContext& context, Dependencies& entries) {
   for (const auto [table, index] : list_indexes(context)) {
-    entries.push_back(index->is_constraint()
-                          ? Dependency{kPgClassId, index->id, kPgConstraintId, index->id, kInternal}
-                          : Dependency{kPgClassId, index->id, kPgClassId, table->id, kAutomatic});
-    for (const std::string_view sql : list_index_expressions(*index)) {
-      add_named_relations(*context.catalog, kPgClassId, index->id, sql, entries);
-    }
+    entries.push_back(
+        index->is_constraint()
+            ? DependencyEntry{kPgClassId, index->id, kPgConstraintId, index->id, kInternal}
+            : DependencyEntry{kPgClassId, index->id, kPgClassId, table->id, kAutomatic});
   }
   for (const ConstraintEntry& constraint : list_constraints(context)) {
     entries.push_back(
         {kPgConstraintId, constraint.id, kPgClassId, constraint.table->id, kAutomatic});
-    if (constraint.check != nullptr) {
-      add_named_relations(*context.catalog, kPgConstraintId, constraint.id, constraint.check->sql,
-                          entries);
-    }
     if (constraint.foreign_key == nullptr) continue;
     entries.push_back({kPgConstraintId, constraint.id, kPgClassId, constraint.index.table->id});
     entries.push_back({kPgConstraintId, constraint.id, kPgClassId, constraint.index.index->id});
@@ -101,8 +114,13 @@ void add_view_dependencies(const StatementContext& context, Dependencies& entrie
   }
 }
 
-Dependencies list_dependencies(const StatementContext& context) {
+Result<Dependencies> list_dependency_entries(const StatementContext& context) {
   Dependencies entries;
+  TRY(add_definition_dependencies(context, entries));
+  for (const ConstraintEntry& constraint : list_domain_constraints(*context.catalog)) {
+    entries.push_back(
+        {kPgConstraintId, constraint.id, kPgTypeId, get_oid(constraint.domain->type), kAutomatic});
+  }
   add_sequence_dependencies(context, entries);
   add_table_part_dependencies(context, entries);
   add_view_dependencies(context, entries);
@@ -112,14 +130,15 @@ Dependencies list_dependencies(const StatementContext& context) {
 }  // namespace
 
 void add_dependency_tables(SystemObjects& objects) {
-  add_virtual_table<Dependency>(objects, {2608, "pg_depend"}, list_dependencies,
-                                {{"classid", kOid, &Dependency::class_id},
-                                 {"objid", kOid, &Dependency::id},
-                                 {"objsubid", kInt4, 0},
-                                 {"refclassid", kOid, &Dependency::referenced_class_id},
-                                 {"refobjid", kOid, &Dependency::referenced_id},
-                                 {"refobjsubid", kInt4, &Dependency::referenced_attribute_number},
-                                 {"deptype", kChar, &Dependency::type}});
+  add_virtual_table<DependencyEntry>(
+      objects, {2608, "pg_depend"}, list_dependency_entries,
+      {{"classid", kOid, &DependencyEntry::class_id},
+       {"objid", kOid, &DependencyEntry::id},
+       {"objsubid", kInt4, 0},
+       {"refclassid", kOid, &DependencyEntry::referenced_class_id},
+       {"refobjid", kOid, &DependencyEntry::referenced_id},
+       {"refobjsubid", kInt4, &DependencyEntry::referenced_attribute_number},
+       {"deptype", kChar, &DependencyEntry::type}});
   add_virtual_table<const ViewSchema*>(objects, {kPgRewriteId, "pg_rewrite"},
                                        list_schemas<ViewSchema>,
                                        {{"oid", kOid, &ViewSchema::id},

@@ -75,14 +75,14 @@ std::vector<ColumnEntry> list_table_columns(const StatementContext& context) {
 }
 
 std::optional<int> get_maximum_length(const ColumnEntry& entry) {
-  const auto [id, typmod] = entry.column->type;
+  const auto [id, typmod, domain] = entry.column->type;
   return make_optional_if((id == kVarchar || id == kBpchar) && typmod != kNoTypmod,
                           typmod - kTypmodOffset);
 }
 
 // Counts decimal digits for numeric, and bits for the other types.
 std::optional<int> get_numeric_precision(const ColumnEntry& entry) {
-  const auto [id, typmod] = entry.column->type;
+  const auto [id, typmod, domain] = entry.column->type;
   if (id == kInt2 || id == kInt4 || id == kInt8) return 8 * get_type_info(id).length;
   if (id == kFloat4) return std::numeric_limits<float>::digits;
   if (id == kFloat8) return std::numeric_limits<double>::digits;
@@ -91,7 +91,7 @@ std::optional<int> get_numeric_precision(const ColumnEntry& entry) {
 }
 
 std::optional<int> get_numeric_scale(const ColumnEntry& entry) {
-  const auto [id, typmod] = entry.column->type;
+  const auto [id, typmod, domain] = entry.column->type;
   if (id == kInt2 || id == kInt4 || id == kInt8) return 0;
   if (id != kNumeric || typmod == kNoTypmod) return std::nullopt;
   return decode_numeric_typmod(typmod).scale;
@@ -99,7 +99,7 @@ std::optional<int> get_numeric_scale(const ColumnEntry& entry) {
 
 std::optional<int> get_datetime_precision(const ColumnEntry& entry) {
   constexpr int kMicrosecondDigits = 6;
-  const auto [id, typmod] = entry.column->type;
+  const auto [id, typmod, domain] = entry.column->type;
   if (id == kDate) return 0;
   if (id == kInterval) return kMicrosecondDigits;
   return make_optional_if(id == kTime || id == kTimestamp || id == kTimestampTz,
@@ -127,7 +127,7 @@ void add_columns_view(SystemObjects& objects) {
        {"data_type", kVarchar,
         [](const Item& item) {
           const TypeInfo& type = get_type_info(item.column->type.id);
-          if (type.category == TypeCategory::kEnum) return std::string_view("USER-DEFINED");
+          if (is_user_type(type.id) && !type.element_type) return std::string_view("USER-DEFINED");
           return type.element_type ? "ARRAY" : type.sql_name;
         }},
        {"character_maximum_length", kInt4, get_maximum_length},
@@ -144,7 +144,11 @@ void add_columns_view(SystemObjects& objects) {
           return make_optional_if(has_c_collation(*context.catalog, item.relation.id, *item.column),
                                   std::string_view("C"));
         }},
-       {"domain_name", kName, std::nullopt},
+       {"domain_name", kName,
+        [](const Item& item, const StatementContext& context) {
+          const TypeSchema* domain = context.catalog->find_type_schema(item.column->type.domain);
+          return domain != nullptr ? std::optional(domain->name) : std::nullopt;
+        }},
        {"udt_schema", kName,
         [](const Item& item, const StatementContext& context) {
           return context.catalog->get_namespace_name(

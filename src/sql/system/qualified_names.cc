@@ -98,9 +98,10 @@ bool is_relation_visible(const StatementContext& context, const RelationEntry& r
 }
 
 bool is_type_visible(const StatementContext& context, TypeId type) {
-  const EnumSchema* schema = context.catalog->find_enum(get_scalar_type(type));
-  return schema == nullptr ||
-         schema == context.catalog->find_enum("", schema->name, context.get_search_path());
+  const CatalogObject* object = context.catalog->find_type_object(type);
+  return object == nullptr ||
+         context.catalog->find_user_type("", get_object_name(*object), context.get_search_path()) ==
+             get_scalar_type(type);
 }
 
 bool can_read_stored_sql(const StatementContext& context) {
@@ -133,7 +134,7 @@ Result<std::string> format_visible_expression(const StatementContext& context,
     if (literal == nullptr) return;
     if (cast->type.name == "regtype") {
       if (const Result<TypeId> type =
-              resolve_enum_text(*context.catalog, literal->text, kStoredSearchPath)) {
+              resolve_type_text(*context.catalog, literal->text, kStoredSearchPath)) {
         literal->text = format_type(*context.catalog, {*type}, /*is_qualified=*/true);
       }
     }
@@ -152,7 +153,7 @@ Result<std::string> format_view_query(StatementContext& context, const ViewSchem
   TracedQuery query = TRY(trace_view_query(context, sql, &view));
   std::map<int, std::string> literals;
   for (const auto& [position, literal] : query.trace.literals) {
-    if (literal.named_type && is_enum_type(get_scalar_type(*literal.named_type))) {
+    if (literal.named_type && is_user_type(*literal.named_type)) {
       literals[position] =
           format_type(*context.catalog, {*literal.named_type}, /*is_qualified=*/true);
     }

@@ -32,11 +32,11 @@ bool is_stored_table(const RelationEntry& relation) {
   return relation.kind == RelationKind::kTable;
 }
 
-// Clients test only whether it is 0. There are no row types, so it is an OID that no type has.
+// pg_type does not list the row types of system tables.
 ObjectId get_row_type_id(const RelationEntry& relation) {
-  constexpr ObjectId kRowTypeFlag = 1U << 31U;
-  const bool has_rows = is_stored_table(relation) || relation.kind == RelationKind::kView;
-  return has_rows ? relation.id | kRowTypeFlag : 0;
+  const bool has_rows =
+      relation.kind != RelationKind::kIndex && relation.kind != RelationKind::kSequence;
+  return has_rows ? get_oid(make_user_type(UserTypeKind::kComposite, relation.id)) : 0;
 }
 
 void add_pg_class(SystemObjects& objects) {
@@ -135,13 +135,20 @@ void add_pg_attribute(SystemObjects& objects) {
       {{"attrelid", kOid, [](const Item& item) { return item.relation.id; }},
        {"attname", kName, get_attribute_name},
        {"atttypid", kOid,
-        [](const Item& item) { return is_dropped(item) ? 0 : get_oid(item.column->type.id); }},
+        [](const Item& item) {
+          return is_dropped(item) ? 0 : get_oid(item.column->type.get_declared_id());
+        }},
        {"attstattarget", kInt4, -1},
        {"attlen", kInt2, get_length},
        {"attnum", kInt2, &Item::attribute_number},
        {"attndims", kInt4,
-        [](const Item& item) { return is_array_type(item.column->type.id) ? 1 : 0; }},
-       {"atttypmod", kInt4, [](const Item& item) { return item.column->type.typmod; }},
+        [](const Item& item) {
+          return is_array_type(item.column->type.get_declared_id()) ? 1 : 0;
+        }},
+       {"atttypmod", kInt4,
+        [](const Item& item) {
+          return item.column->type.is_domain() ? kNoTypmod : item.column->type.typmod;
+        }},
        // Stored fields are not aligned.
        {"attalign", kChar, 'c'},
        {"attstorage", kChar,
@@ -259,22 +266,30 @@ std::optional<std::vector<std::int16_t>> get_referenced_numbers(const Constraint
   return get_attribute_numbers(entry.referenced_columns);
 }
 
+std::vector<ConstraintEntry> list_all_constraints(const StatementContext& context) {
+  std::vector<ConstraintEntry> entries = list_constraints(context);
+  std::ranges::move(list_domain_constraints(*context.catalog), std::back_inserter(entries));
+  return entries;
+}
+
 void add_pg_constraint(SystemObjects& objects) {
   using Item = ConstraintEntry;
   add_virtual_table<Item>(
-      objects, {kPgConstraintId, "pg_constraint"}, list_constraints,
+      objects, {kPgConstraintId, "pg_constraint"}, list_all_constraints,
       {{"oid", kOid, &Item::id},
        {"conname", kName, &Item::name},
        {"connamespace", kOid,
         [](const Item& item, const StatementContext& context) {
-          return context.catalog->get_namespace_id_of(item.table->id);
+          return context.catalog->get_namespace_id_of(item.domain ? item.domain->id
+                                                                  : item.table->id);
         }},
        {"contype", kChar, [](const Item& item) { return static_cast<char>(item.kind); }},
        {"condeferrable", kBool, &Item::is_deferrable},
        {"condeferred", kBool, &Item::is_initially_deferred},
        {"convalidated", kBool, &Item::is_validated},
-       {"conrelid", kOid, [](const Item& item) { return item.table->id; }},
-       {"contypid", kOid, 0},
+       {"conrelid", kOid, [](const Item& item) { return item.table ? item.table->id : 0; }},
+       {"contypid", kOid,
+        [](const Item& item) { return item.domain ? get_oid(item.domain->type) : 0; }},
        {"conindid", kOid, [](const Item& item) { return item.check ? 0 : item.index.index->id; }},
        {"conparentid", kOid, 0},
        {"confrelid", kOid,

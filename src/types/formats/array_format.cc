@@ -6,6 +6,7 @@
 
 #include "runtime/time_slice.h"
 #include "types/array.h"
+#include "types/formats/binary_element.h"
 #include "types/size_limits.h"
 #include "types/text.h"
 #include "types/wire_format.h"
@@ -148,11 +149,7 @@ Result<Value> read_binary_array(TypeId type, ByteReader& reader, const Evaluatio
   if (reader.has_failed() || dimension_count < 0 || flags > 1) {
     return make_error(ErrorCode::kInvalidBinaryRepresentation, "invalid binary array header");
   }
-  if (element_oid != get_oid(element_type)) {
-    return make_error(ErrorCode::kDatatypeMismatch,
-                      "binary array has element type {} instead of {} ({})", element_oid,
-                      get_oid(element_type), format_type({element_type}));
-  }
+  TRY(check_element_oid(element_oid, element_type));
   if (dimension_count > 1) return make_unsupported_shape_error();
 
   std::vector<Value> elements;
@@ -163,13 +160,9 @@ Result<Value> read_binary_array(TypeId type, ByteReader& reader, const Evaluatio
   if (element_count > 0 && lower_bound != get_lower_bound(type) && !reader.has_failed()) {
     return make_unsupported_shape_error();
   }
-  while (elements.size() < element_count) {
+  while (elements.size() < element_count && !reader.has_failed()) {
     yield_if_slice_expired();
-    const auto size = reader.read_big_endian<std::int32_t>();
-    const std::string_view bytes =
-        reader.read_bytes(size == -1 ? 0 : static_cast<std::size_t>(size));
-    if (reader.has_failed()) break;
-    elements.push_back(size == -1 ? Value() : TRY(parse_binary({element_type}, bytes, context)));
+    elements.push_back(TRY(read_binary_element({element_type}, reader, context)));
   }
   return Value::from_array(std::move(elements));
 }
@@ -183,13 +176,9 @@ void append_binary_array(TypeId type, const Value& array, std::string& output) {
   if (!has_dimension) return;
   append_big_endian(static_cast<std::int32_t>(elements.size()), output);
   append_big_endian<std::int32_t>(get_lower_bound(type), output);
-  std::string bytes;
   for (const Value& element : elements) {
     yield_if_slice_expired();
-    bytes.clear();
-    if (!element.is_null()) append_binary(get_element_type(type), element, bytes);
-    append_big_endian(element.is_null() ? -1 : static_cast<std::int32_t>(bytes.size()), output);
-    output += bytes;
+    append_binary_element(get_element_type(type), element, output);
   }
 }
 

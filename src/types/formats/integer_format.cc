@@ -103,7 +103,7 @@ void append_object_name(TypeId type, std::uint32_t oid, const EvaluationContext&
   std::optional<std::string> name;
   if (oid == 0) {
     name = "-";
-  } else if (type == TypeId::kRegtype && oid < kFirstEnumOid) {
+  } else if (type == TypeId::kRegtype && !is_user_type(static_cast<TypeId>(oid))) {
     if (const std::optional<TypeId> id = find_type_by_oid(oid)) name = format_type({*id});
   } else if (context.object_names != nullptr) {
     name = context.object_names->find_name(type, oid);

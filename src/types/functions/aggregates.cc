@@ -10,6 +10,7 @@
 #include "types/integer_range.h"
 #include "types/json/json_format.h"
 #include "types/numeric/exact_sum.h"
+#include "types/user_type.h"
 
 namespace quorate {
 namespace {
@@ -158,9 +159,7 @@ class ArrayAggregate final : public Accumulator {
   std::size_t byte_count_ = 0;
 };
 
-// Builds an array from one argument, or an object from two. kHasRows says that the json
-// arguments stand for records, which PostgreSQL puts on lines of their own, as it does arrays.
-template <bool kHasRows = false>
+// Builds an array from one argument, or an object from two.
 class JsonAggregate final : public Accumulator {
  public:
   Result<void> add_row(const Call& call) override {
@@ -169,8 +168,9 @@ class JsonAggregate final : public Accumulator {
     type_ = call.signature.result_type.id;
     is_object_ = types.size() == 2;
     if (!content_.empty()) {
-      const bool is_nested =
-          !is_object_ && (kHasRows || is_array_type(types.back())) && !value.is_null();
+      const bool is_nested = !is_object_ &&
+                             (is_record_type(types.back()) || is_array_type(types.back())) &&
+                             !value.is_null();
       content_ += is_nested ? ", \n " : ", ";
     }
     if (is_object_) {
@@ -239,13 +239,11 @@ void register_aggregates(Registry& registry) {
   }
   registry.add_aggregate("array_agg", {kAnyNonArray}, kAnyArray,
                          create_accumulator<ArrayAggregate>);
-  registry.add_aggregate("json_agg", {kAnyElement}, kJson, create_accumulator<JsonAggregate<>>);
-  registry.add_aggregate("_json_agg_rows", {kJson}, kJson, create_accumulator<JsonAggregate<true>>);
-  registry.add_aggregate("jsonb_agg", {kAnyElement}, kJsonb, create_accumulator<JsonAggregate<>>);
-  registry.add_aggregate("json_object_agg", {kAny, kAny}, kJson,
-                         create_accumulator<JsonAggregate<>>);
+  registry.add_aggregate("json_agg", {kAnyElement}, kJson, create_accumulator<JsonAggregate>);
+  registry.add_aggregate("jsonb_agg", {kAnyElement}, kJsonb, create_accumulator<JsonAggregate>);
+  registry.add_aggregate("json_object_agg", {kAny, kAny}, kJson, create_accumulator<JsonAggregate>);
   registry.add_aggregate("jsonb_object_agg", {kAny, kAny}, kJsonb,
-                         create_accumulator<JsonAggregate<>>);
+                         create_accumulator<JsonAggregate>);
 }
 
 }  // namespace quorate

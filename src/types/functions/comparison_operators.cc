@@ -56,7 +56,7 @@ void register_comparison_operators(Registry& registry) {
   add_family(registry, {kText, kName});
   for (const TypeId type :
        {kBool, kNumeric, kBpchar, kChar, kBytea, kUuid, kOid, kRegproc, kXid8, kDate, kTime,
-        kTimestamp, kTimestampTz, kInterval, kJsonb, kAnyArray, kAnyEnum}) {
+        kTimestamp, kTimestampTz, kInterval, kJsonb, kAnyArray, kAnyEnum, kRecord}) {
     add_family(registry, {type});
   }
 

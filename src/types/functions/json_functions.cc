@@ -105,11 +105,8 @@ Result<Value> convert_to_multiline_json(const Value& value, bool has_line_feeds,
   return make_json_value(kJson, text);
 }
 
-// A compact container has no space around its separators.
-template <bool kIsObject, bool kIsCompact = false>
+template <bool kIsObject>
 Result<Value> build_container(const Call& call) {
-  constexpr std::string_view kColon = kIsCompact ? ":" : " : ";
-  constexpr std::string_view kComma = kIsCompact ? "," : ", ";
   if (kIsObject && call.arguments.size() % 2 != 0) {
     return make_error(ErrorCode::kInvalidParameterValue,
                       "argument list must have even number of elements");
@@ -117,7 +114,7 @@ Result<Value> build_container(const Call& call) {
   std::string text = kIsObject ? "{" : "[";
   for (std::size_t index = 0; index < call.arguments.size(); ++index) {
     const TypeId type = call.signature.argument_types[index];
-    if (index > 0) text += kIsObject && index % 2 != 0 ? kColon : kComma;
+    if (index > 0) text += kIsObject && index % 2 != 0 ? " : " : ", ";
     if (kIsObject && index % 2 == 0) {
       TRY(append_as_json_key(type, call.arguments[index], call.context, text));
     } else {
@@ -163,12 +160,9 @@ void register_json_functions(Registry& registry) {
   registry.add_function("to_json", {kAnyElement}, kJson, adapt<convert_to_json>(), kStableFunction);
   registry.add_function("to_jsonb", {kAnyElement}, kJsonb, adapt<convert_to_json>(),
                         kStableFunction);
-  // Not in PostgreSQL: row_to_json, given the names and values of the row's columns.
-  registry.add_function("_members_to_json", {kAny}, kJson, adapt<build_container<true, true>>(),
-                        kVariadic);
-  // Not in PostgreSQL: row_to_json, given the result of _members_to_json.
-  registry.add_function("_row_to_json", {kJson}, kJson, adapt<convert_to_json>());
-  registry.add_function("_row_to_json", {kJson, kBool}, kJson, adapt<convert_to_multiline_json>());
+  registry.add_function("row_to_json", {kRecord}, kJson, adapt<convert_to_json>(), kStableFunction);
+  registry.add_function("row_to_json", {kRecord, kBool}, kJson, adapt<convert_to_multiline_json>(),
+                        kStableFunction);
   registry.add_function("array_to_json", {kAnyArray, kBool}, kJson,
                         adapt<convert_to_multiline_json>(), kStableFunction);
   registry.add_function("array_to_json", {kAnyArray}, kJson, adapt<convert_to_json>(),

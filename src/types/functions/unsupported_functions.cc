@@ -25,7 +25,7 @@ constexpr const char* kFunctionNames =
     "npoints nummultirange numnode numrange oidvectortypes  parse_ident path pclose "
     "percent_rank percentile_cont percentile_disc phraseto_tsquery plainto_tsquery point polygon "
     "popen querytree radius regexp_count regexp_instr  "
-    "regexp_substr row_security_active row_to_json set_bit set_byte set_masklen setseed setweight "
+    "regexp_substr row_security_active set_bit set_byte set_masklen setseed setweight "
     "sind slope string_to_table strip tand timeofday to_ascii to_number "
     "to_tsquery to_tsvector trim_array tsmultirange tsquery_phrase tsrange tstzmultirange "
     "tstzrange tsvector_to_array unistr upper_inc upper_inf websearch_to_tsquery width "

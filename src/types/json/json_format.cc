@@ -12,6 +12,7 @@
 #include "types/datetime/datetime_format.h"
 #include "types/json/json_view.h"
 #include "types/numeric/numeric_format.h"
+#include "types/record.h"
 #include "types/representation.h"
 #include "types/size_limits.h"
 #include "types/text.h"
@@ -176,6 +177,36 @@ std::string format_scalar(TypeId type, const Value& value, const EvaluationConte
   return text;
 }
 
+Result<std::vector<std::string>> list_field_names(RecordView record,
+                                                  const EvaluationContext& context) {
+  std::vector<std::string> names;
+  if (!record.get_names().is_null()) {
+    for (const Value& name : record.get_names().get_array()) {
+      names.emplace_back(name.get_string());
+    }
+    return names;
+  }
+  for (RecordField& field : TRY(context.object_names->list_fields(record.get_type()))) {
+    names.push_back(std::move(field.name));
+  }
+  if (names.size() != record.get_fields().size()) return make_changed_record_error();
+  return names;
+}
+
+Result<void> append_record_as_json(RecordView record, const EvaluationContext& context,
+                                   std::string& output) {
+  const std::vector<std::string> names = TRY(list_field_names(record, context));
+  output += '{';
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    if (index > 0) output += ',';
+    append_json_string(names[index], output);
+    TRY(append_as_json(record.get_field_type(index), record.get_fields()[index], context,
+                       output += ':'));
+  }
+  output += '}';
+  return {};
+}
+
 }  // namespace
 
 Result<void> validate_json(std::string_view text, bool limits_depth) {
@@ -222,6 +253,8 @@ Result<void> append_as_json(TypeId type, const Value& value, const EvaluationCon
     output += "null";
   } else if (type == TypeId::kJson || type == TypeId::kJsonb) {
     output += value.get_string();
+  } else if (is_record_type(type)) {
+    TRY(append_record_as_json(RecordView(value), context, output));
   } else if (is_array_type(type)) {
     output += '[';
     std::string_view delimiter;
@@ -247,7 +280,8 @@ Result<void> append_as_json(TypeId type, const Value& value, const EvaluationCon
 
 Result<void> append_as_json_key(TypeId type, const Value& value, const EvaluationContext& context,
                                 std::string& output) {
-  if (value.is_null() || type == TypeId::kJson || type == TypeId::kJsonb || is_array_type(type)) {
+  if (value.is_null() || type == TypeId::kJson || type == TypeId::kJsonb || is_array_type(type) ||
+      is_record_type(type)) {
     return make_error(ErrorCode::kInvalidParameterValue,
                       "the key of a JSON object must be a scalar and must not be null");
   }

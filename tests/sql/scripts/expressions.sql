@@ -94,9 +94,7 @@ SELECT $1;
 SELECT 1 +;
 
 -- unsupported
-SELECT t FROM t;
 SELECT ctid FROM t;
-SELECT ROW(1, 2);
 SELECT ARRAY[[1], [2]];
 SELECT B'101';
 SELECT name COLLATE "en_US" FROM t;

@@ -33,10 +33,10 @@ SELECT row_to_json(i), to_json(i.*), to_jsonb(i), json_build_object('invoice', i
 SELECT to_jsonb(i), json_agg(l ORDER BY amount), jsonb_agg(l ORDER BY amount) FROM invoice i LEFT JOIN line l ON l.invoice_id = i.id GROUP BY i.id;
 SELECT (SELECT json_agg(q) FROM (SELECT amount AS total FROM line WHERE invoice_id = id ORDER BY 1) q) FROM invoice;
 SELECT to_json(amount) FROM line amount;
+SELECT jsonb_agg(DISTINCT l) FROM line l;
 
 -- unsupported
 SELECT to_json(q) FROM invoice LEFT JOIN (SELECT 1 AS one) q ON false;
-SELECT jsonb_agg(DISTINCT i) FROM invoice i;
 CREATE VIEW documents AS SELECT to_json(i) FROM invoice i;
 ALTER TABLE invoice ADD CHECK (to_json(invoice) IS NOT NULL);
 

@@ -9,6 +9,20 @@ namespace {
 
 constexpr std::size_t kMaxPrintedLineCount = 30;
 
+// The OIDs of user types differ between the two databases.
+std::string format_type_oid(std::uint64_t oid) {
+  return oid >= kFirstUserObjectId ? "user type" : std::to_string(oid);
+}
+
+PostgresResult format_parameter_oids(PostgresResult description) {
+  for (PostgresResult::Row& row : description.rows) {
+    for (std::optional<std::string>& oid : row) {
+      oid = format_type_oid(std::stoul(oid.value_or("0")));
+    }
+  }
+  return description;
+}
+
 bool has_outer_order(std::string_view sql) {
   int depth = 0;
   for (; !sql.empty(); sql.remove_prefix(1)) {
@@ -32,7 +46,8 @@ std::vector<std::string> list_lines(const PostgresResult& result, bool is_ordere
   if (!is_ordered) std::ranges::sort(lines);
   std::string header = result.command_tag;
   for (const PostgresResult::Column& column : result.columns) {
-    header += fmt::format(" {}:{}({})", column.name, column.type_oid, column.typmod);
+    header +=
+        fmt::format(" {}:{}({})", column.name, format_type_oid(column.type_oid), column.typmod);
   }
   lines.insert(lines.begin(), header);
   return lines;
@@ -89,7 +104,8 @@ testing::AssertionResult DifferentialDatabase::compare_execution(const std::stri
 
 testing::AssertionResult DifferentialDatabase::compare_description(const std::string& sql) {
   expected_ = describe_statement(reference_, sql);
-  return compare_results(sql, local_.describe(sql), expected_);
+  return compare_results(sql, format_parameter_oids(local_.describe(sql)),
+                         format_parameter_oids(expected_));
 }
 
 }  // namespace quorate

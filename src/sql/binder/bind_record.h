@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "sql/binder/bind_expression.h"
+#include "sql/binder/bind_query.h"
+
+// Row constructors, whole-row references and field selections. Within a statement, the typmod of
+// the type record is an index into StatementState::record_shapes, unless the fields are unknown.
+
+namespace quorate::binder {
+
+// Returns a record of type, whose fields are columns. A field can remain untyped until the record
+// is converted to a composite type.
+Expression make_record_constructor(StatementState& state, std::vector<OutputColumn> columns,
+                                   TypeId type = TypeId::kRecord);
+
+// Returns whether expression is a constructor of the type record, and target a composite type.
+[[nodiscard]] bool can_convert_fields(const Expression& expression, TypeId target);
+// Requires can_convert_fields.
+Result<Expression> convert_fields(StatementState& state, Expression constructor, TypeId target,
+                                  CastContext cast_context);
+
+// Returns the operands of ROW, with wildcards expanded.
+Result<std::vector<Expression>> bind_row_elements(const Clause& clause,
+                                                  std::span<const ast::Expression> elements);
+Result<Expression> bind_row_constructor(const Clause& clause,
+                                        std::span<const ast::Expression> elements);
+
+Result<Expression> bind_whole_row(const Clause& clause, const ScopeTable& table);
+
+Result<Expression> select_field(StatementState& state, Expression record, std::string_view name);
+
+// Returns whether expression is `(record).*`.
+[[nodiscard]] bool is_field_wildcard(const ast::Expression& expression);
+// Returns the columns of `(record).*`. As in PostgreSQL, each of them evaluates record.
+Result<std::vector<OutputColumn>> expand_fields(StatementState& state, const Expression& record);
+
+// IS NULL of a record tests that all its fields are NULL, and IS NOT NULL that none is.
+Expression make_record_null_test(Expression record, bool is_negated);
+
+// Fails if the two types are records, or arrays of them, whose known fields cannot be compared.
+Result<void> check_record_comparison(const StatementState& state, Type left, Type right);
+
+}  // namespace quorate::binder

@@ -1,0 +1,104 @@
+#include "sql/ddl/dependencies.h"
+
+#include <set>
+
+#include "sql/ddl/relation_references.h"
+#include "sql/ddl/stored_expression.h"
+
+namespace quorate {
+namespace {
+
+using enum Dependency::Part;
+
+class DependencyCollector {
+ public:
+  DependencyCollector(const Catalog& catalog, ObjectId owner_id, std::vector<Dependency>& output)
+      : catalog_(catalog), owner_(catalog.find_any_object(owner_id)), output_(output) {}
+
+  Result<void> add_parts(const TableSchema& table) {
+    add_columns(table.columns);
+    for (const ColumnSchema& column : table.columns) {
+      TRY(add_expression(kDefault, column, column.default_sql));
+    }
+    for (const ColumnSchema& column : table.columns) {
+      TRY(add_expression(kGenerationExpression, column, column.generation_sql));
+    }
+    TRY(add_checks(table.checks));
+    for (const IndexSchema& index : table.indexes) {
+      TRY(add_expression(kIndex, index, index.predicate_sql));
+      for (const IndexColumn& column : index.columns) {
+        if (column.expression) TRY(add_expression(kIndex, index, column.expression->sql));
+      }
+    }
+    return {};
+  }
+
+  Result<void> add_parts(const TypeSchema& type) {
+    add_type(kWholeObject, type, type.base_type);
+    TRY(add_expression(kWholeObject, type, type.default_sql));
+    add_columns(type.columns);
+    return add_checks(type.checks);
+  }
+
+ private:
+  void add_type(Dependency::Part part, const auto& definition, Type type) {
+    if (const CatalogObject* object = catalog_.find_type_object(type.get_declared_id())) {
+      output_.push_back({owner_, part, definition.id, definition.name, get_object_id(*object)});
+    }
+  }
+
+  Result<void> add_expression(Dependency::Part part, const auto& definition, std::string_view sql) {
+    for (const ObjectId id : TRY(list_named_objects(catalog_, sql))) {
+      output_.push_back({owner_, part, definition.id, definition.name, id});
+    }
+    return {};
+  }
+
+  void add_columns(std::span<const ColumnSchema> columns) {
+    for (const ColumnSchema& column : columns) {
+      add_type(kColumn, column, column.type);
+    }
+  }
+
+  Result<void> add_checks(std::span<const CheckConstraint> checks) {
+    for (const CheckConstraint& check : checks) {
+      TRY(add_expression(kCheck, check, check.sql));
+    }
+    return {};
+  }
+
+  const Catalog& catalog_;
+  const CatalogObject* owner_;
+  std::vector<Dependency>& output_;
+};
+
+template <typename Schema>
+Result<void> append_dependencies(const Catalog& catalog, std::vector<Dependency>& output) {
+  for (const Schema* schema : catalog.list_objects<Schema>()) {
+    TRY(DependencyCollector(catalog, schema->id, output).add_parts(*schema));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::vector<ObjectId>> list_named_objects(const Catalog& catalog, std::string_view sql) {
+  if (sql.empty()) return {};
+  ast::Expression root = TRY(parse_stored_expression(sql));
+  std::set<ObjectId> ids;
+  visit_expressions(root, [&](ast::Expression& expression) {
+    for (const auto find_object : {find_named_relation, find_named_type, find_named_namespace}) {
+      if (const std::optional<ObjectId> id = find_object(catalog, expression)) ids.insert(*id);
+    }
+  });
+  return std::vector(ids.begin(), ids.end());
+}
+
+Result<std::vector<Dependency>> list_dependencies(const Catalog& catalog) {
+  std::vector<Dependency> dependencies;
+  TRY(append_dependencies<TableSchema>(catalog, dependencies));
+  TRY(append_dependencies<TypeSchema>(catalog, dependencies));
+  return dependencies;
+}
+
+}  // namespace quorate

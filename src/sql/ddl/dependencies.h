@@ -1,0 +1,42 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "sql/catalog/catalog.h"
+
+// What the parts of tables and types depend on: the types of their columns, and the relations,
+// types and schemas that their expressions name. DROP, pg_depend and the order of a restore derive
+// it from the definitions, so it is not stored. A view lists its own in ViewSchema::dependencies,
+// and a foreign key its parent.
+
+namespace quorate {
+
+struct Dependency {
+  enum class Part : std::uint8_t {
+    // The base type or the default of a domain.
+    kWholeObject,
+    kColumn,
+    kDefault,
+    kGenerationExpression,
+    kCheck,
+    kIndex,
+  };
+
+  // The table or type whose part depends on the object referenced_id.
+  const CatalogObject* owner = nullptr;
+  Part part = Part::kWholeObject;
+  // The id of the type, constraint or index, or a ColumnSchema::id.
+  ObjectId part_id = 0;
+  std::string_view part_name;
+  ObjectId referenced_id = 0;
+};
+
+// Returns the existing objects that the casts and literals of a stored expression name. sql may be
+// empty.
+Result<std::vector<ObjectId>> list_named_objects(const Catalog& catalog, std::string_view sql);
+
+// Lists those of each owner in the order of Part.
+Result<std::vector<Dependency>> list_dependencies(const Catalog& catalog);
+
+}  // namespace quorate
