@@ -98,3 +98,5 @@ COMMENT ON TYPE crate IS 'packed';
 CREATE TABLE loads (seal seal, net weight, crate air_crate DEFAULT '(2,"{a b}")', spares crate[]);
 INSERT INTO loads (net, spares) VALUES (DEFAULT, '{"(3,)",NULL}'), (900, NULL);
 ALTER DOMAIN seal ADD CONSTRAINT is_new CHECK (VALUE > 1) NOT VALID;
+ALTER TABLE loads ADD UNIQUE NULLS NOT DISTINCT (spares) INCLUDE (net);
+CREATE UNIQUE INDEX ON loads (seal) INCLUDE (crate, net) NULLS NOT DISTINCT;

@@ -22,14 +22,9 @@ std::vector<ObjectId> list_relation_ids(const Catalog& catalog, std::string_view
 
 // Returns the index of the last column that index reads, plus one.
 std::size_t count_required_columns(const IndexSchema& index) {
-  std::size_t count = 0;
-  for (const IndexColumn& column : index.columns) {
-    if (!column.expression) count = std::max<std::size_t>(count, column.column_index + 1);
-  }
-  for (const std::size_t column_index : index.expression_inputs) {
-    count = std::max(count, column_index + 1);
-  }
-  return count;
+  std::vector<std::uint16_t> columns = index.get_column_indexes();
+  columns.insert(columns.end(), index.included_columns.begin(), index.included_columns.end());
+  return columns.empty() ? 0 : std::ranges::max(columns) + 1;
 }
 
 // Only in CREATE TABLE can a generated column read a later one. Returns how many columns that

@@ -87,6 +87,10 @@ struct IndexSchema {
   // The columns that predicate_sql and the key expressions read.
   std::vector<std::uint16_t> expression_inputs;
   std::string comment;
+  // NULLS NOT DISTINCT: a key with a NULL is unique too, and is stored like any other.
+  bool are_nulls_equal = false;
+  // The columns of INCLUDE. Entries do not hold them, so a scan reads them from the row.
+  std::vector<std::uint16_t> included_columns;
 
   [[nodiscard]] bool is_clustered() const { return kind <= IndexKind::kPrimaryKey; }
   [[nodiscard]] bool is_unique() const { return kind != IndexKind::kNonUnique && !columns.empty(); }

@@ -35,6 +35,9 @@ std::string join_column_names(const TableSchema& table, const IndexSchema& index
   for (const IndexColumn& column : index.columns) {
     names.emplace_back(table.get_key_column(column).name);
   }
+  for (const std::uint16_t column_index : index.included_columns) {
+    names.emplace_back(table.columns[column_index].name);
+  }
   return fmt::format("{}", fmt::join(names, "_"));
 }
 
@@ -286,6 +289,8 @@ Result<bool> has_definition(CatalogEditor& editor, TableSchema table, const Inde
   const IndexSchema other = TRY(define_index(editor, table, definition));
   return other.kind == index.kind && other.is_sharded == index.is_sharded &&
          other.predicate_sql == index.predicate_sql &&
+         other.are_nulls_equal == index.are_nulls_equal &&
+         other.included_columns == index.included_columns &&
          encode(other.columns) == encode(index.columns);
 }
 
@@ -311,11 +316,15 @@ ReadMode prepare_scan(CatalogEditor& editor, const TableSchema& table, ExistingR
 Result<IndexSchema> define_index(CatalogEditor& editor, TableSchema& table,
                                  const ast::IndexDefinition& definition) {
   const bool is_primary_key = definition.kind == IndexKind::kPrimaryKey;
-  if (definition.columns.size() > kMaxIndexColumns) {
+  if (definition.columns.size() + definition.included_columns.size() > kMaxIndexColumns) {
     return make_error(ErrorCode::kTooManyColumns, "cannot use more than {} columns in an index",
                       kMaxIndexColumns);
   }
-  IndexSchema index{.id = editor.allocate_id(), .name = definition.name, .kind = definition.kind};
+  IndexSchema index{.id = editor.allocate_id(),
+                    .name = definition.name,
+                    .kind = definition.kind,
+                    .are_nulls_equal = definition.are_nulls_equal,
+                    .included_columns = TRY(resolve_columns(table, definition.included_columns))};
   for (const ast::KeyColumn& column : definition.columns) {
     index.columns.push_back(TRY(define_index_column(editor.get_context(), table, index, column)));
     if (is_primary_key) table.columns[index.columns.back().column_index].is_not_null = true;
@@ -360,6 +369,8 @@ std::vector<ast::ConstraintDefinition> merge_equal_keys(
       // A second primary key is an error.
       return key != nullptr && other_key != nullptr &&
              (key->kind != IndexKind::kPrimaryKey || other_key->kind != IndexKind::kPrimaryKey) &&
+             key->are_nulls_equal == other_key->are_nulls_equal &&
+             key->included_columns == other_key->included_columns &&
              std::ranges::equal(key->columns, other_key->columns, {}, &ast::KeyColumn::name,
                                 &ast::KeyColumn::name);
     });
@@ -403,6 +414,7 @@ Result<void> add_index_constraint(CatalogEditor& editor, const TableSchema& old_
   index->kind = action.kind;
   if (action.kind == IndexKind::kPrimaryKey) {
     TRY(check_no_primary_key(old_table));
+    index->are_nulls_equal = false;
     for (const std::uint16_t column_index : index->get_column_indexes()) {
       table.columns[column_index].is_not_null = true;
     }

@@ -258,6 +258,7 @@ Result<std::vector<ObjectId>> list_column_constraints(StatementContext& context,
   }
   for (const IndexSchema& index : table.indexes) {
     add_if_used(index.id, index.get_column_indexes());
+    add_if_used(index.id, index.included_columns);
   }
   return ids;
 }
@@ -273,6 +274,7 @@ void erase_column(TableSchema& table, std::uint16_t erased_index) {
       renumber(column.column_index);
     }
     std::ranges::for_each(index.expression_inputs, renumber);
+    std::ranges::for_each(index.included_columns, renumber);
   }
   for (ForeignKey& foreign_key : table.foreign_keys) {
     std::ranges::for_each(foreign_key.column_indexes, renumber);

@@ -10,6 +10,7 @@
 #include "sql/catalog/object_names.h"
 #include "sql/catalog/relation_uses.h"
 #include "sql/ddl/constraints.h"
+#include "sql/ddl/like_clause.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_scan.h"
@@ -29,18 +30,34 @@ TableSchema make_table(CatalogEditor& editor, ObjectId id, const std::string& na
   return {.id = id, .name = name, .indexes = {{.id = editor.allocate_id()}}};
 }
 
+Result<void> append_columns(CatalogEditor& editor, TableSchema& table,
+                            std::span<const ast::ColumnDefinition> definitions,
+                            std::span<const TableCopier> copiers) {
+  for (std::size_t position = 0;; ++position) {
+    for (; !copiers.empty() && copiers.front().get_position() == position;
+         copiers = copiers.subspan(1)) {
+      TRY(copiers.front().append_columns(table));
+    }
+    if (position == definitions.size()) return {};
+    ast::ColumnDefinition column = definitions[position];
+    column.default_value.reset();
+    TRY(append_column(editor, table, column));
+  }
+}
+
 // A default or generation expression can name its table and the table's sequences, so it is bound
 // once those exist.
 Result<void> add_defaults(CatalogEditor& editor, TableSchema table,
                           std::span<const ast::ColumnDefinition> definitions) {
   bool has_expression = false;
-  for (std::size_t index = 0; index < definitions.size(); ++index) {
-    if (const std::optional<ast::Expression>& value = definitions[index].default_value) {
+  for (const ast::ColumnDefinition& definition : definitions) {
+    const std::uint16_t index = TRY(resolve_column(table, definition.name));
+    if (const std::optional<ast::Expression>& value = definition.default_value) {
       ColumnSchema& column = table.columns[index];
       column.default_sql = TRY(format_default(editor.get_context(), column.type, *value));
       has_expression = true;
     }
-    if (const std::optional<ast::Expression>& generation = definitions[index].generation) {
+    if (const std::optional<ast::Expression>& generation = definition.generation) {
       TRY(define_generation(editor.get_context(), table, index, *generation));
       has_expression = true;
     }
@@ -72,9 +89,14 @@ Result<void> create_table(CatalogEditor& editor, const ast::CreateTable& stateme
       TRY(editor.allocate_relation_id(statement.name, statement.if_not_exists));
   if (!id) return {};
   TableSchema table = make_table(editor, *id, statement.name.name);
-  for (ast::ColumnDefinition column : statement.elements.columns) {
-    column.default_value.reset();
-    TRY(append_column(editor, table, column));
+  std::vector<TableCopier> copiers;
+  copiers.reserve(statement.like_clauses.size());
+  for (const ast::LikeClause& clause : statement.like_clauses) {
+    copiers.push_back(TRY(TableCopier::create(editor, clause)));
+  }
+  TRY(append_columns(editor, table, statement.elements.columns, copiers));
+  for (const TableCopier& copier : copiers) {
+    TRY(copier.copy_primary_key(table));
   }
   std::vector<ast::ConstraintDefinition> constraints;
   for (const ast::ConstraintDefinition& constraint :
@@ -91,6 +113,9 @@ Result<void> create_table(CatalogEditor& editor, const ast::CreateTable& stateme
   TRY(replace_trees(editor.get_transaction(), table));
   TRY(editor.put_object(table));
   TRY(add_defaults(editor, table, statement.elements.columns));
+  for (const TableCopier& copier : copiers) {
+    TRY(copier.copy_constraints(table.id));
+  }
   return add_constraints(editor, table.id, constraints, ExistingRows::kNone);
 }
 

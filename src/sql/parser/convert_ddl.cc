@@ -48,6 +48,18 @@ Result<ast::QualifiedName> convert_new_name(const RangeVar& relation) {
   return convert_table_name(relation);
 }
 
+Result<ast::LikeClause> convert_like_clause(const TableLikeClause& clause, std::size_t position) {
+  const auto has_option = [&](unsigned option) { return (clause.options & option) != 0; };
+  return ast::LikeClause{.source = TRY(convert_table_name(*clause.relation)),
+                         .position = position,
+                         .copies_comments = has_option(CREATE_TABLE_LIKE_COMMENTS),
+                         .copies_checks = has_option(CREATE_TABLE_LIKE_CONSTRAINTS),
+                         .copies_defaults = has_option(CREATE_TABLE_LIKE_DEFAULTS),
+                         .copies_generation = has_option(CREATE_TABLE_LIKE_GENERATED),
+                         .copies_identity = has_option(CREATE_TABLE_LIKE_IDENTITY),
+                         .copies_indexes = has_option(CREATE_TABLE_LIKE_INDEXES)};
+}
+
 Result<ast::DdlStatement> convert_create_table(const CreateStmt& statement) {
   TRY(reject_unsupported(
       {{statement.partbound != nullptr || statement.partspec != nullptr, "table partitioning"},
@@ -66,7 +78,8 @@ Result<ast::DdlStatement> convert_create_table(const CreateStmt& statement) {
       result.elements.constraints.push_back(
           TRY(convert_constraint(cast_node<Constraint>(element))));
     } else {
-      return make_unsupported_error("CREATE TABLE ... LIKE");
+      result.like_clauses.push_back(TRY(convert_like_clause(cast_node<TableLikeClause>(element),
+                                                            result.elements.columns.size())));
     }
   }
   return ast::DdlStatement{std::move(result), "CREATE TABLE"};
@@ -91,8 +104,7 @@ Result<ast::DdlStatement> convert_create_table_as(const CreateTableAsStmt& state
 Result<ast::DdlStatement> convert_create_index(const IndexStmt& statement) {
   TRY(reject_unsupported(
       {{copy_string(statement.accessMethod) != "btree", "an index method other than btree"},
-       {statement.indexIncludingParams != nullptr, "INCLUDE"},
-       {statement.nulls_not_distinct, "NULLS NOT DISTINCT"},
+
        {statement.tableSpace != nullptr, "TABLESPACE"}}));
   ast::CreateIndex result{
       .table = TRY(convert_table_name(*statement.relation)),
@@ -100,7 +112,8 @@ Result<ast::DdlStatement> convert_create_index(const IndexStmt& statement) {
       .is_concurrent = statement.concurrent,
       .index = {.name = copy_string(statement.idxname),
                 .kind = statement.unique ? IndexKind::kUnique : IndexKind::kNonUnique,
-                .predicate = TRY(convert_optional_expression(statement.whereClause))}};
+                .predicate = TRY(convert_optional_expression(statement.whereClause)),
+                .are_nulls_equal = statement.nulls_not_distinct}};
   for (const DefElem* option : get_elements<DefElem>(statement.options)) {
     if (std::string_view(option->defname) == "shard_by_writer") {
       result.index.is_sharded = TRY(convert_boolean_parameter(*option));
@@ -110,6 +123,13 @@ Result<ast::DdlStatement> convert_create_index(const IndexStmt& statement) {
   }
   for (const IndexElem* element : get_elements<IndexElem>(statement.indexParams)) {
     result.index.columns.push_back(TRY(convert_key_column(*element)));
+  }
+  for (const IndexElem* element : get_elements<IndexElem>(statement.indexIncludingParams)) {
+    TRY(reject_unsupported({{element->name == nullptr || element->ordering != SORTBY_DEFAULT ||
+                                 element->nulls_ordering != SORTBY_NULLS_DEFAULT ||
+                                 element->collation != nullptr || element->opclass != nullptr,
+                             "anything but a column name in INCLUDE"}}));
+    result.index.included_columns.emplace_back(element->name);
   }
   return ast::DdlStatement{std::move(result), "CREATE INDEX"};
 }

@@ -236,8 +236,6 @@ Result<ast::ConstraintDefinition> convert_constraint(const Constraint& constrain
       {constraint.contype == CONSTR_EXCLUSION, "an exclusion constraint"},
       {constraint.deferrable && constraint.contype != CONSTR_FOREIGN,
        "a deferrable constraint other than a foreign key"},
-      {constraint.nulls_not_distinct, "NULLS NOT DISTINCT"},
-      {constraint.including != nullptr, "INCLUDE"},
       {constraint.indexname != nullptr, "USING INDEX"},
       {constraint.indexspace != nullptr, "TABLESPACE"},
       {constraint.fk_matchtype == FKCONSTR_MATCH_FULL, "MATCH FULL"},
@@ -264,7 +262,9 @@ Result<ast::ConstraintDefinition> convert_constraint(const Constraint& constrain
   ast::IndexDefinition index{.name = name,
                              .kind = constraint.contype == CONSTR_PRIMARY
                                          ? IndexKind::kPrimaryKey
-                                         : IndexKind::kUniqueConstraint};
+                                         : IndexKind::kUniqueConstraint,
+                             .are_nulls_equal = constraint.nulls_not_distinct,
+                             .included_columns = convert_strings(constraint.including)};
   for (std::string& column : convert_columns(constraint.keys)) {
     index.columns.push_back({.name = std::move(column)});
   }

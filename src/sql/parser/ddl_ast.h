@@ -66,6 +66,8 @@ struct IndexDefinition {
   // The storage parameter shard_by_writer.
   std::optional<bool> is_sharded;
   std::optional<Expression> predicate;
+  bool are_nulls_equal = false;
+  std::vector<std::string> included_columns;
 };
 
 struct CheckDefinition {
@@ -94,10 +96,23 @@ struct TableElements {
   std::vector<ConstraintDefinition> constraints;
 };
 
+struct LikeClause {
+  QualifiedName source;
+  // The number of column definitions that precede the clause.
+  std::size_t position = 0;
+  bool copies_comments = false;
+  bool copies_checks = false;
+  bool copies_defaults = false;
+  bool copies_generation = false;
+  bool copies_identity = false;
+  bool copies_indexes = false;
+};
+
 struct CreateTable {
   QualifiedName name;
   bool if_not_exists = false;
   TableElements elements;
+  std::vector<LikeClause> like_clauses;
 };
 
 struct CreateTableAs {

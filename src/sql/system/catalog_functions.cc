@@ -99,8 +99,11 @@ Result<Value> evaluate_get_indexdef(StatementContext& context, Arguments argumen
                             : format_visible_table(context, index.table)));
   }
   const std::vector<IndexColumn>& columns = index.index->columns;
-  return make_value(number > columns.size() ? ""
-                                            : format_index_key(*index.table, columns[number - 1]));
+  if (number <= columns.size())
+    return make_value(format_index_key(*index.table, columns[number - 1]));
+  const ColumnList attributes = get_index_attributes(index);
+  return make_value(number > attributes.size() ? ""
+                                               : quote_identifier(attributes[number - 1]->name));
 }
 
 Result<Value> evaluate_get_constraintdef(StatementContext& context, Arguments arguments) {

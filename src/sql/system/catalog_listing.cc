@@ -202,7 +202,7 @@ std::vector<ColumnEntry> list_columns(const StatementContext& context) {
     }
     if (relation.index == nullptr) continue;
     std::int16_t attribute_number = 0;
-    for (const ColumnSchema* column : get_index_columns({relation.table, relation.index})) {
+    for (const ColumnSchema* column : get_index_attributes({relation.table, relation.index})) {
       entries.push_back({relation, column, ++attribute_number});
     }
   }
@@ -337,6 +337,20 @@ ColumnList get_index_columns(IndexReference index) {
   for (const IndexColumn& column : index.index->columns) {
     columns.push_back(&index.table->get_key_column(column));
   }
+  return columns;
+}
+
+ColumnList get_included_columns(IndexReference index) {
+  ColumnList columns;
+  for (const std::uint16_t column_index : index.index->included_columns) {
+    columns.push_back(&index.table->columns[column_index]);
+  }
+  return columns;
+}
+
+ColumnList get_index_attributes(IndexReference index) {
+  ColumnList columns = get_index_columns(index);
+  std::ranges::copy(get_included_columns(index), std::back_inserter(columns));
   return columns;
 }
 

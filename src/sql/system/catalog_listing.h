@@ -156,6 +156,9 @@ inline constexpr auto kNamespaceOfTable = [](const auto& item, const StatementCo
 
 [[nodiscard]] std::string_view get_namespace_comment(const Catalog& catalog, ObjectId namespace_id);
 [[nodiscard]] ColumnList get_index_columns(IndexReference index);
+[[nodiscard]] ColumnList get_included_columns(IndexReference index);
+// Returns the results of both.
+[[nodiscard]] ColumnList get_index_attributes(IndexReference index);
 
 // Returns pg_type.typname.
 [[nodiscard]] std::string get_type_name(const StatementContext& context, TypeId type);

@@ -22,6 +22,11 @@ std::string format_column_list(const ColumnList& columns) {
   return fmt::format("({})", fmt::join(names, ", "));
 }
 
+std::string format_include_clause(IndexReference index) {
+  const ColumnList columns = get_included_columns(index);
+  return columns.empty() ? "" : " INCLUDE " + format_column_list(columns);
+}
+
 std::string format_index_column(const TableSchema& table, const IndexColumn& column) {
   std::string text = format_index_key(table, column);
   if (column.is_descending) text += " DESC";
@@ -75,7 +80,8 @@ std::string format_index_definition(IndexReference index, std::string_view table
   for (const IndexColumn& column : index.index->columns) {
     columns.push_back(format_index_column(*index.table, column));
   }
-  std::string clauses;
+  std::string clauses = format_include_clause(index);
+  if (index.index->are_nulls_equal) clauses += " NULLS NOT DISTINCT";
   if (index.index->is_sharded != index.table->is_sharded_by_default(*index.index)) {
     clauses = fmt::format(" WITH (shard_by_writer='{}')", index.index->is_sharded ? "on" : "off");
   }
@@ -91,9 +97,11 @@ std::string format_constraint_definition(const ConstraintEntry& constraint,
     case ConstraintKind::kCheck:
       return fmt::format("CHECK ({})", constraint.check->sql);
     case ConstraintKind::kPrimaryKey:
-      return "PRIMARY KEY " + format_column_list(constraint.columns);
+      return "PRIMARY KEY " + format_column_list(constraint.columns) +
+             format_include_clause(constraint.index);
     case ConstraintKind::kUnique:
-      return "UNIQUE " + format_column_list(constraint.columns);
+      return (constraint.index.index->are_nulls_equal ? "UNIQUE NULLS NOT DISTINCT " : "UNIQUE ") +
+             format_column_list(constraint.columns) + format_include_clause(constraint.index);
     case ConstraintKind::kForeignKey:
       return fmt::format("FOREIGN KEY {} REFERENCES {}{}{}{}{}{}",
                          format_column_list(constraint.columns), parent_name,

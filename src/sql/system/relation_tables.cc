@@ -210,8 +210,8 @@ std::vector<ObjectId> get_key_collations(const IndexReference& reference) {
 
 // An expression has the number 0.
 std::vector<std::int16_t> get_key_numbers(const IndexReference& reference) {
-  std::vector<std::int16_t> numbers = get_attribute_numbers(get_index_columns(reference));
-  for (std::size_t position = 0; position < numbers.size(); ++position) {
+  std::vector<std::int16_t> numbers = get_attribute_numbers(get_index_attributes(reference));
+  for (std::size_t position = 0; position < reference.index->columns.size(); ++position) {
     if (reference.index->columns[position].expression) numbers[position] = 0;
   }
   return numbers;
@@ -232,10 +232,10 @@ void add_pg_index(SystemObjects& objects) {
       objects, {2610, "pg_index"}, list_indexes,
       {{"indexrelid", kOid, [](const Item& item) { return item.index->id; }},
        {"indrelid", kOid, [](const Item& item) { return item.table->id; }},
-       {"indnatts", kInt2, count_columns},
+       {"indnatts", kInt2, [](const Item& item) { return get_index_attributes(item).size(); }},
        {"indnkeyatts", kInt2, count_columns},
        {"indisunique", kBool, [](const Item& item) { return item.index->is_unique(); }},
-       {"indnullsnotdistinct", kBool, false},
+       {"indnullsnotdistinct", kBool, [](const Item& item) { return item.index->are_nulls_equal; }},
        {"indisprimary", kBool,
         [](const Item& item) { return item.index->kind == IndexKind::kPrimaryKey; }},
        {"indisexclusion", kBool, false},

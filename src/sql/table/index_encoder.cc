@@ -68,14 +68,18 @@ Result<IndexEncoder::KeyKind> IndexEncoder::encode_key(StatementContext& context
                                                        std::span<const Value> row,
                                                        std::string& key) {
   if (!has_expressions_) [[likely]] {
-    return encode_key_columns(*table_, *index_, row, key) ? KeyKind::kHasNull : KeyKind::kNotNull;
+    return encode_key_columns(*table_, *index_, row, key) && !index_->are_nulls_equal
+               ? KeyKind::kHasNull
+               : KeyKind::kNotNull;
   }
   key.clear();
   if (!TRY(compute_values(context, row, values_))) return KeyKind::kExcluded;
   for (std::size_t position = 0; position < values_.size(); ++position) {
     append_key_column(*table_, index_->columns[position], values_[position], key);
   }
-  return std::ranges::any_of(values_, &Value::is_null) ? KeyKind::kHasNull : KeyKind::kNotNull;
+  return std::ranges::any_of(values_, &Value::is_null) && !index_->are_nulls_equal
+             ? KeyKind::kHasNull
+             : KeyKind::kNotNull;
 }
 
 Result<std::optional<std::string_view>> IndexEncoder::encode_entry(StatementContext& context,

@@ -16,6 +16,7 @@ namespace quorate {
 // key expressions. Each function reads only the elements IndexSchema::get_column_indexes of row.
 class IndexEncoder {
  public:
+  // Under NULLS NOT DISTINCT, NULL counts as a value.
   enum class KeyKind : std::uint8_t { kExcluded, kHasNull, kNotNull };
 
   // table and index must outlive the encoder.

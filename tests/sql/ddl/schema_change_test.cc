@@ -206,7 +206,6 @@ TEST_F(SchemaChangeTest, UnsupportedStatementsNameTheirFeature) {
   for (const auto& [sql, feature] : std::vector<std::pair<std::string, std::string>>{
            {"create or replace function f() returns int return 1", "CREATE OR REPLACE FUNCTION"},
            {"CREATE TEMP TABLE t ()", "temporary"},
-           {"CREATE INDEX ON items (code) INCLUDE (id)", "INCLUDE"},
            {"CREATE TABLE t (a int UNIQUE DEFERRABLE)", "deferrable"},
            {"LOCK items", "LOCK TABLE"}}) {
     EXPECT_THAT(session_.execute_query(sql), has_responses("ERROR 0A000")) << sql;
