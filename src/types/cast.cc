@@ -19,12 +19,15 @@ Function make_step(TypeId source, Type target, FunctionPointer implementation,
 }
 
 Result<Value> convert_elements(const Call& call) {
-  const std::optional<Cast> cast =
-      find_cast({get_element_type(call.signature.argument_types.front())},
-                {get_element_type(call.signature.result_type.id)}, CastContext::kExplicit);
+  const std::optional<Cast> cast = find_cast(
+      {get_element_type(call.signature.argument_types.front())},
+      {get_element_type(call.signature.result_type.id), call.signature.result_type.typmod},
+      CastContext::kExplicit);
   if (!cast) return make_error(ErrorCode::kInternalError, "array elements have no cast");
-  return transform_array(call.arguments.front(),
-                         [&](const Value& element) { return cast->apply(element, call.context); });
+  // The type modifier is enforced by the next step of the array's cast, which knows its context.
+  return transform_array(call.arguments.front(), [&](const Value& element) {
+    return cast->steps.front().evaluate({&element, 1}, call.context);
+  });
 }
 
 // Fails only when it runs, because psql plans such a cast over a catalog table that is empty.

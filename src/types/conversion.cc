@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <cmath>
 
 #include "types/datetime/calendar.h"
 #include "types/formats/float_format.h"
+#include "types/formats/network_format.h"
 #include "types/functions/adapter.h"
 #include "types/integer_range.h"
 #include "types/json/json_view.h"
@@ -241,6 +243,44 @@ std::optional<Conversion> find_integer_code_conversion(TypeId source, TypeId tar
   return Conversion{kExplicit, adapt<convert_integer_to_char>()};
 }
 
+std::optional<Conversion> find_network_conversion(TypeId source, TypeId target) {
+  if (source == kCidr && target == kInet) return Conversion{kImplicit};
+  if (source != kInet) return std::nullopt;
+  if (target == kCidr) {
+    return Conversion{kAssignment, adapt([](std::string_view value) {
+                        return NetworkAddress::decode(value).fill_host_bits(false).encode();
+                      })};
+  }
+  if (target != kText && target != kVarchar && target != kBpchar) return std::nullopt;
+  return Conversion{kAssignment, adapt([](std::string_view value) {
+                      return NetworkAddress::decode(value).format_with_prefix();
+                    })};
+}
+
+// Keeps the lowest bits, or extends the sign.
+std::string convert_integer_to_bits(std::int64_t integer, const Call& call) {
+  const auto length = static_cast<std::size_t>(std::max(call.signature.result_type.typmod, 1));
+  const std::string bits = fmt::format("{:064b}", static_cast<std::uint64_t>(integer));
+  return length <= bits.size() ? bits.substr(bits.size() - length)
+                               : std::string(length - bits.size(), bits.front()) + bits;
+}
+
+Result<std::int64_t> convert_bits_to_integer(std::string_view bits, const Call& call) {
+  const TypeId target = get_target(call);
+  if (bits.size() > (target == kInt4 ? 32 : 64)) return make_out_of_range_error(target);
+  std::uint64_t integer = 0;
+  std::from_chars(bits.begin(), bits.end(), integer, 2);
+  return target == kInt4 ? static_cast<std::int32_t>(integer) : static_cast<std::int64_t>(integer);
+}
+
+std::optional<Conversion> find_bit_conversion(TypeId source, TypeId target) {
+  if (is_bit_type(source) && is_bit_type(target)) return Conversion{kImplicit};
+  if (target == kBit && (source == kInt4 || source == kInt8))
+    return Conversion{kExplicit, adapt<convert_integer_to_bits>()};
+  if (source != kBit || (target != kInt4 && target != kInt8)) return std::nullopt;
+  return Conversion{kExplicit, adapt<convert_bits_to_integer>()};
+}
+
 // Returns whether the text format depends on a setting, the clock or the catalog.
 bool is_text_format_stable(TypeId type, bool is_input) {
   const TypeInfo& info = get_type_info(type);
@@ -255,7 +295,8 @@ bool is_text_format_stable(TypeId type, bool is_input) {
 std::optional<Conversion> find_dedicated_conversion(TypeId source, TypeId target) {
   for (const auto find_conversion :
        {find_number_conversion, find_oid_conversion, find_string_conversion,
-        find_datetime_conversion, find_json_conversion, find_integer_code_conversion}) {
+        find_datetime_conversion, find_json_conversion, find_integer_code_conversion,
+        find_network_conversion, find_bit_conversion}) {
     if (const auto conversion = find_conversion(source, target)) return conversion;
   }
   return std::nullopt;

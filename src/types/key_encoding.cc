@@ -363,7 +363,12 @@ bool have_same_key_encoding(TypeId left, TypeId right) {
   const auto is_text_type = [](TypeId type) {
     return type == TypeId::kText || type == TypeId::kVarchar || type == TypeId::kName;
   };
-  return left == right || (is_integer_type(left) && is_integer_type(right)) ||
+  const auto is_network_type = [](TypeId type) {
+    return type == TypeId::kInet || type == TypeId::kCidr;
+  };
+  return left == right || (is_bit_type(left) && is_bit_type(right)) ||
+         (is_network_type(left) && is_network_type(right)) ||
+         (is_integer_type(left) && is_integer_type(right)) ||
          (is_float_type(left) && is_float_type(right)) ||
          (is_text_type(left) && is_text_type(right));
 }

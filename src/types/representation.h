@@ -54,6 +54,10 @@ enum class Representation : std::uint8_t {
     case kUnknown:
     case kBytea:
     case kUuid:
+    case kInet:
+    case kCidr:
+    case kBit:
+    case kVarbit:
     case kJson:
     case kVoid:
       return Representation::kString;
@@ -75,6 +79,10 @@ enum class Representation : std::uint8_t {
 
 [[nodiscard]] constexpr bool is_float_type(TypeId type) {
   return type == TypeId::kFloat4 || type == TypeId::kFloat8;
+}
+
+[[nodiscard]] constexpr bool is_bit_type(TypeId type) {
+  return type == TypeId::kBit || type == TypeId::kVarbit;
 }
 
 [[nodiscard]] constexpr bool is_oid_type(TypeId type) {

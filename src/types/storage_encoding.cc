@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "types/array.h"
 #include "types/bytes.h"
+#include "types/formats/bit_format.h"
 #include "types/formats/fixed_width_format.h"
 #include "types/numeric/big_decimal.h"
 #include "types/record.h"
@@ -87,7 +88,7 @@ Value read_record(TypeId type, ByteReader& content) {
 
 // Requires a type without a fixed width.
 bool is_stored_as_string(TypeId type) {
-  return type != TypeId::kNumeric && !is_record_type(type) &&
+  return type != TypeId::kNumeric && !is_bit_type(type) && !is_record_type(type) &&
          get_representation(type) != Representation::kArray;
 }
 
@@ -118,6 +119,10 @@ Value read_value(Type type, ByteReader& reader) {
   Value value;
   if (type.id == TypeId::kNumeric) {
     value = read_numeric(content);
+  } else if (is_bit_type(type.id)) {
+    const Result<std::string> bits = read_packed_bits(content);
+    if (!bits) content.mark_failed();
+    value = Value::from_string(bits.value_or(""));
   } else {
     value = is_record_type(type.id) ? read_record(type.id, content) : read_array(type, content);
   }
@@ -154,6 +159,10 @@ void append_stored(Type type, const Value& value, std::string& row) {
     append_coefficient(value, *scale, row);
   } else if (value.is_small_decimal()) {
     append_sized(encode_small_decimal(value.get_small_decimal()), row);
+  } else if (is_bit_type(type.id)) {
+    std::string bytes;
+    append_packed_bits(value.get_string(), bytes);
+    append_sized(bytes, row);
   } else if (is_record_type(type.id)) {
     append_sized(encode_record(RecordView(value)), row);
   } else if (get_representation(type.id) == Representation::kArray) {

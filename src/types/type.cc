@@ -38,9 +38,11 @@ constexpr auto kDeclarations = std::to_array<TypeDeclaration>({
     {kOid, "oid", "oid", TypeCategory::kNumeric, 4, 1028},
     {kOidVector, "oidvector", "oidvector", TypeCategory::kArray, -1},
     {kJson, "json", "json", TypeCategory::kUser, -1, 199},
+    {kCidr, "cidr", "cidr", TypeCategory::kNetwork, -1, 651},
     {kFloat4, "float4", "real", TypeCategory::kNumeric, 4, 1021},
     {kFloat8, "float8", "double precision", TypeCategory::kNumeric, 8, 1022},
     {kUnknown, "unknown", "unknown", TypeCategory::kUnknown, -2},
+    {kInet, "inet", "inet", TypeCategory::kNetwork, -1, 1041},
     {kBpchar, "bpchar", "character", TypeCategory::kString, -1, 1014},
     {kVarchar, "varchar", "character varying", TypeCategory::kString, -1, 1015},
     {kDate, "date", "date", TypeCategory::kDatetime, 4, 1182},
@@ -48,6 +50,8 @@ constexpr auto kDeclarations = std::to_array<TypeDeclaration>({
     {kTimestamp, "timestamp", "timestamp without time zone", TypeCategory::kDatetime, 8, 1115},
     {kTimestampTz, "timestamptz", "timestamp with time zone", TypeCategory::kDatetime, 8, 1185},
     {kInterval, "interval", "interval", TypeCategory::kTimespan, 16, 1187},
+    {kBit, "bit", "bit", TypeCategory::kBitString, -1, 1561},
+    {kVarbit, "varbit", "bit varying", TypeCategory::kBitString, -1, 1563},
     {kNumeric, "numeric", "numeric", TypeCategory::kNumeric, -1, 1231},
     {kRegprocedure, "regprocedure", "regprocedure", TypeCategory::kUser, -1},
     {kRegclass, "regclass", "regclass", TypeCategory::kNumeric, 4, 2210},
@@ -67,19 +71,20 @@ constexpr auto kDeclarations = std::to_array<TypeDeclaration>({
     {kAnyCompatibleArray, "anycompatiblearray", "anycompatiblearray", TypeCategory::kPseudo, -1},
 });
 
-constexpr std::array kPreferredTypes = {kBool, kText, kOid, kFloat8, kTimestampTz, kInterval};
+constexpr std::array kPreferredTypes = {kBool,        kText,     kOid,  kFloat8,
+                                        kTimestampTz, kInterval, kInet, kVarbit};
 
 // Separated by spaces.
 constexpr const char* kUnsupportedTypeNames =
     "aclitem anycompatiblemultirange anycompatiblenonarray anycompatiblerange anymultirange "
-    "anyrange bit box cid cidr circle cstring datemultirange daterange event_trigger fdw_handler "
-    "gtsvector index_am_handler inet int4multirange int4range int8multirange int8range internal "
+    "anyrange box cid circle cstring datemultirange daterange event_trigger fdw_handler "
+    "gtsvector index_am_handler int4multirange int4range int8multirange int8range internal "
     "jsonpath language_handler line lseg macaddr macaddr8 money nummultirange numrange path "
     "pg_brin_bloom_summary pg_brin_minmax_multi_summary pg_ddl_command pg_dependencies pg_lsn "
     "pg_mcv_list pg_ndistinct pg_node_tree pg_snapshot point polygon refcursor "
     "regcollation regconfig regdictionary regoper regoperator regrole "
     "table_am_handler tid timetz trigger tsm_handler tsmultirange tsquery tsrange tstzmultirange "
-    "tstzrange tsvector txid_snapshot varbit xid xml";
+    "tstzrange tsvector txid_snapshot xid xml";
 
 // The name of an array type is that of its element after an underscore.
 bool is_unsupported_type_name(std::string_view name) {
@@ -144,13 +149,14 @@ class TypeTable {
   }
 
   void add_array_type(const TypeDeclaration& element) {
-    types_.push_back({.id = static_cast<TypeId>(element.array_oid),
-                      .name = names_.emplace_back(fmt::format("_{}", element.name)),
-                      .sql_name = names_.emplace_back(fmt::format("{}[]", element.sql_name)),
-                      .category = TypeCategory::kArray,
-                      .is_preferred = false,
-                      .length = -1,
-                      .element_type = element.id});
+    types_.push_back(
+        {.id = static_cast<TypeId>(element.array_oid),
+         .name = names_.emplace_back(fmt::format("_{}", element.name)),
+         .sql_name = names_.emplace_back(fmt::format("{}[]", element.sql_name)),
+         .category = element.id == kRecord ? TypeCategory::kPseudo : TypeCategory::kArray,
+         .is_preferred = false,
+         .length = -1,
+         .element_type = element.id});
   }
 
   std::deque<std::string> names_;
@@ -182,7 +188,8 @@ std::optional<TypeId> find_type_by_oid(std::uint32_t oid) {
 }
 
 bool is_polymorphic_type(TypeId id) {
-  return get_type_info(id).category == TypeCategory::kPseudo && id != kVoid && id != kRecord;
+  return get_type_info(id).category == TypeCategory::kPseudo && id != kVoid &&
+         get_scalar_type(id) != kRecord;
 }
 
 Result<TypeId> find_array_type(TypeId element_type) {
@@ -223,8 +230,10 @@ std::string format_type(Type type) {
 }
 
 std::string format_declared_type(Type type) {
-  if (type.typmod >= 0 || get_scalar_type(type.id) != kBpchar) return format_type(type);
-  return type.id == kBpchar ? "bpchar" : "bpchar[]";
+  const TypeId scalar_type = get_scalar_type(type.id);
+  if (type.typmod >= 0 || (scalar_type != kBpchar && scalar_type != kBit)) return format_type(type);
+  return fmt::format("{}{}", scalar_type == kBit ? R"("bit")" : "bpchar",
+                     type.id == scalar_type ? "" : "[]");
 }
 
 }  // namespace quorate

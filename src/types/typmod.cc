@@ -7,6 +7,7 @@
 
 #include "types/array.h"
 #include "types/datetime/calendar.h"
+#include "types/formats/bit_format.h"
 #include "types/numeric/numeric.h"
 #include "types/utf8.h"
 
@@ -101,6 +102,20 @@ Result<Value> apply_length(Type type, const Value& value, LengthOverflow overflo
   return Value::from_string(result);
 }
 
+Result<Value> apply_bit_length(Type type, const Value& value, LengthOverflow overflow) {
+  const auto length = static_cast<std::size_t>(type.typmod);
+  const std::size_t size = value.get_string().size();
+  if (size == length || (type.id == TypeId::kVarbit && size < length)) return value;
+  if (overflow == LengthOverflow::kFail) {
+    if (type.id == TypeId::kBit) return make_bit_length_error(size, length);
+    return make_error(ErrorCode::kStringDataRightTruncation, "bit string too long for type {}",
+                      format_type(type));
+  }
+  std::string bits(value.get_string());
+  bits.resize(length, '0');
+  return Value::from_string(bits);
+}
+
 // Rounds half away from zero. The infinities, and values too near them to round, are unchanged.
 std::int64_t round_microseconds(std::int64_t microseconds, std::int32_t fraction_digits) {
   if (fraction_digits >= kMaxFractionDigits || !is_finite_timestamp(microseconds)) {
@@ -145,6 +160,9 @@ Result<std::int32_t> encode_typmod(TypeId type, std::span<const std::int32_t> mo
     case TypeId::kBpchar:
     case TypeId::kVarchar:
       return TRY(check_modifier("length", modifiers[0], 1, kMaxDeclaredLength)) + kTypmodOffset;
+    case TypeId::kBit:
+    case TypeId::kVarbit:
+      return check_modifier("length", modifiers[0], 1, kMaxDeclaredLength);
     case TypeId::kNumeric:
       return encode_numeric_typmod(modifiers);
     case TypeId::kTime:
@@ -190,6 +208,9 @@ Result<Value> apply_typmod(Type type, const Value& value, LengthOverflow overflo
     case TypeId::kBpchar:
     case TypeId::kVarchar:
       return apply_length(type, value, overflow);
+    case TypeId::kBit:
+    case TypeId::kVarbit:
+      return apply_bit_length(type, value, overflow);
     case TypeId::kNumeric: {
       const auto [precision, scale] = decode_numeric_typmod(type.typmod);
       return fit_numeric(value, precision, scale);

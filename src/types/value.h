@@ -31,7 +31,8 @@ struct SmallDecimal {
 //   integer    smallint, integer, bigint, oid, reg*, xid8, date (days since 2000-01-01), time
 //              (microseconds), timestamp and timestamptz (microseconds since 2000-01-01)
 //   float      real, double precision
-//   string     text, varchar, char(n), name, "char", unknown, bytea, uuid (16 bytes), json, jsonb
+//   string     text, varchar, char(n), name, "char", unknown, bytea, uuid (16 bytes), json, jsonb,
+//              inet and cidr (formats/network_format.h), bit strings (formats/bit_format.h)
 //   interval   interval
 //   array      every array type
 //   record     see types/record.h

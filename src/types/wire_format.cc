@@ -7,10 +7,12 @@
 #include "types/datetime/datetime_parser.h"
 #include "types/datetime/interval_parser.h"
 #include "types/formats/array_format.h"
+#include "types/formats/bit_format.h"
 #include "types/formats/bytes_format.h"
 #include "types/formats/fixed_width_format.h"
 #include "types/formats/float_format.h"
 #include "types/formats/integer_format.h"
+#include "types/formats/network_format.h"
 #include "types/formats/record_format.h"
 #include "types/json/json_format.h"
 #include "types/numeric/numeric_format.h"
@@ -88,6 +90,12 @@ Result<Value> parse_valid_text(Type type, std::string_view text, const Evaluatio
       TRY(check_value_size(bytes.size()));
       return Value::from_string(bytes);
     }
+    case kInet:
+    case kCidr:
+      return Value::from_string(TRY(parse_network(type.id, text)));
+    case kBit:
+    case kVarbit:
+      return Value::from_string(TRY(parse_bits(text)));
     case kUuid:
       return Value::from_string(TRY(parse_uuid(text)));
     case kDate:
@@ -133,6 +141,9 @@ Result<Value> read_binary(TypeId type, ByteReader& reader, const EvaluationConte
     return value;
   }
   if (type == kNumeric) return read_binary_numeric(reader);
+  if (type == kInet || type == kCidr)
+    return Value::from_string(TRY(read_binary_network(type, reader)));
+  if (is_bit_type(type)) return Value::from_string(TRY(read_packed_bits(reader)));
   if (is_record_type(type)) return read_binary_record(type, reader, context);
   if (is_array_type(type)) return read_binary_array(type, reader, context);
   if (type == kJsonb && reader.read_big_endian<char>() != kJsonbWireVersion) {
@@ -205,6 +216,10 @@ Result<void> append_text(TypeId type, const Value& value, const EvaluationContex
     case kBytea:
       append_hex(value.get_string(), output += "\\x");
       break;
+    case kInet:
+    case kCidr:
+      output += format_network(type, value.get_string());
+      break;
     case kUuid:
       append_uuid(value.get_string(), output);
       break;
@@ -242,6 +257,10 @@ void append_binary(TypeId type, const Value& value, std::string& output) {
     append_fixed_width(type, value, output);
   } else if (type == kNumeric) {
     append_binary_numeric(value, output);
+  } else if (type == kInet || type == kCidr) {
+    append_binary_network(type, value.get_string(), output);
+  } else if (is_bit_type(type)) {
+    append_packed_bits(value.get_string(), output);
   } else if (is_record_type(type)) {
     append_binary_record(RecordView(value), output);
   } else if (is_array_type(type)) {

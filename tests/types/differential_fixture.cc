@@ -80,7 +80,8 @@ std::optional<std::string> find_expectation(const std::string& sql, const std::s
 std::string Literal::format_sql() const {
   std::string constant = text ? quote_literal(*text) : "NULL";
   if (type.id == TypeId::kUnknown) return constant;
-  // Without a length, "character" would mean character(1).
+  // Without a length, "character" would mean character(1), and unquoted "bit" bit(1).
+  if (type == Type{TypeId::kBit}) return constant + "::\"bit\"";
   const bool is_unbounded_bpchar = type == Type{TypeId::kBpchar};
   return fmt::format("{}::{}", constant, is_unbounded_bpchar ? "bpchar" : format_type(type));
 }

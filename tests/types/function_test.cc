@@ -166,6 +166,8 @@ class FunctionTest : public DifferentialTest {
           const TypeId other_type = samples_.choose_element(get_sampled_types());
           arguments.push_back({{samples_.choose_element(std::array{type, kUnknown, other_type})}});
         }
+        // OVERLAPS with an interval is not supported.
+        if (name == "overlaps" && std::ranges::count(get_types(arguments), kInterval) > 0) continue;
         expect_outcome(format_call(name, syntax, arguments),
                        describe_outcome(evaluate_call(name, syntax, arguments)));
       }

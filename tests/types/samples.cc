@@ -15,10 +15,10 @@ using enum TypeId;
 
 std::span<const TypeId> get_sampled_types() {
   static constexpr std::array kTypes = {
-      kBool,     kInt2,    kInt4,    kInt8,      kNumeric,  kFloat4,    kFloat8,
-      kText,     kVarchar, kBpchar,  kName,      kChar,     kBytea,     kUuid,
-      kOid,      kXid8,    kRegtype, kDate,      kTime,     kTimestamp, kTimestampTz,
-      kInterval, kJson,    kJsonb,   kInt4Array, kTextArray};
+      kBool,      kInt2,      kInt4, kInt8,      kNumeric,     kFloat4,   kFloat8, kText,
+      kVarchar,   kBpchar,    kName, kChar,      kBytea,       kUuid,     kOid,    kXid8,
+      kRegtype,   kDate,      kTime, kTimestamp, kTimestampTz, kInterval, kJson,   kJsonb,
+      kInt4Array, kTextArray, kInet, kCidr,      kBit,         kVarbit};
   return kTypes;
 }
 
@@ -121,6 +121,28 @@ std::vector<std::string> get_string_boundaries(TypeId type) {
     case kBytea:
       return {"",         "\\x00", "\\x0001",     "\\x01",
               "\\xFF fe", "abc",   "a\\000\\\\b", std::string(60, 'y')};
+    case kInet:
+      return {"0.0.0.0/0",          "10.1.2.3",  "10.1.2.3/8",
+              "10.0.0.0/8",         "10.1/16",   "010.129.0.1/9",
+              "255.255.255.255/31", "::",        "::1/0",
+              "::ffff:10.1.2.3",    "::1.2.3.4", "2001:DB8:0:0:1::1/61",
+              "1:0:2:0:0:3:0:0/127"};
+    case kCidr:
+      return {"0/0", "10",    "10.1.2.3", "10.128/9", "128", "192.168",
+              "224", "225.1", "240",      "::/0",     "::1", "2001:db8::/32"};
+    case kBit:
+    case kVarbit:
+      return {"",
+              "0",
+              "1",
+              "10",
+              "01",
+              "100",
+              "B11111111",
+              "x0F",
+              "XfFfFfFfF",
+              "100000001",
+              std::string(65, '1')};
     case kUuid:
       return {"00000000-0000-0000-0000-000000000000", "{A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11}",
               "ffffffffffffffffffffffffffffffff", "a0ee-bc99-9c0b-4ef8-bb6d-6bb9-bd38-0a11"};

@@ -64,6 +64,9 @@ class ExpressionBinder {
         return bind_number(literal.text, state_.context.evaluation);
       case ast::Literal::Kind::kString:
         return make_constant(Value::from_string(literal.text), TypeId::kUnknown);
+      case ast::Literal::Kind::kBitString:
+        return make_constant(
+            TRY(parse_text({TypeId::kBit}, literal.text, state_.context.evaluation)), TypeId::kBit);
       case ast::Literal::Kind::kNull:
         break;
     }

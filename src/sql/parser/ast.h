@@ -46,11 +46,11 @@ struct SortDirection {
 
 struct Literal {
   // kNumber is a literal that has a fraction or exponent, or does not fit in 32 bits.
-  enum class Kind : std::uint8_t { kNull, kBoolean, kInteger, kNumber, kString };
+  enum class Kind : std::uint8_t { kNull, kBoolean, kInteger, kNumber, kString, kBitString };
   Kind kind = Kind::kNull;
   // The value of a kBoolean or kInteger.
   std::int32_t integer = 0;
-  // The value of a kNumber or kString.
+  // The value of a kNumber or kString. That of a kBitString starts with b or x.
   std::string text;
 };
 

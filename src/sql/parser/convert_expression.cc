@@ -71,7 +71,7 @@ Result<Expression> convert_constant(const A_Const& constant) {
     case T_String:
       return make_literal({.kind = Kind::kString, .text = constant.val.sval.sval});
     default:
-      return make_unsupported_error("a bit string literal", constant.location);
+      return make_literal({.kind = Kind::kBitString, .text = constant.val.bsval.bsval});
   }
 }
 

@@ -27,6 +27,8 @@ class NodeFormatter {
         return literal.integer != 0 ? "true" : "false";
       case ast::Literal::Kind::kString:
         return fmt::format("'{}'", absl::StrReplaceAll(literal.text, {{"'", "''"}}));
+      case ast::Literal::Kind::kBitString:
+        return fmt::format("{}'{}'", literal.text.front(), literal.text.substr(1));
       case ast::Literal::Kind::kInteger:
         return protect_sign(std::to_string(literal.integer));
       case ast::Literal::Kind::kNumber:

@@ -76,6 +76,7 @@ std::vector<ColumnEntry> list_table_columns(const StatementContext& context) {
 
 std::optional<int> get_maximum_length(const ColumnEntry& entry) {
   const auto [id, typmod, domain] = entry.column->type;
+  if (id == kBit || id == kVarbit) return make_optional_if(typmod != kNoTypmod, typmod);
   return make_optional_if((id == kVarchar || id == kBpchar) && typmod != kNoTypmod,
                           typmod - kTypmodOffset);
 }

@@ -220,7 +220,7 @@ void register_aggregates(Registry& registry) {
   add_sums(registry);
   for (const TypeId type :
        {kInt2, kInt4, kInt8, kOid, kXid8, kNumeric, kFloat4, kFloat8, kText, kBpchar, kDate, kTime,
-        kTimestamp, kTimestampTz, kInterval, kAnyArray, kAnyEnum}) {
+        kTimestamp, kTimestampTz, kInterval, kInet, kAnyArray, kAnyEnum}) {
     registry.add_aggregate("min", {type}, type, create_accumulator<Extreme<false>>);
     registry.add_aggregate("max", {type}, type, create_accumulator<Extreme<true>>);
   }

@@ -14,6 +14,7 @@ Registry build_registry() {
   for (const auto register_routines : {
            register_aggregates,
            register_array_functions,
+           register_bit_functions,
            register_comparison_operators,
            register_datetime_arithmetic,
            register_datetime_fields,
@@ -25,6 +26,7 @@ Registry build_registry() {
            register_jsonb_functions,
            register_like_operators,
            register_template_functions,
+           register_network_functions,
            register_numeric_functions,
            register_ordered_set_aggregates,
            register_regex_functions,

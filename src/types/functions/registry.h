@@ -112,6 +112,7 @@ struct Registry {
 // Each is defined in the file of the same name.
 void register_aggregates(Registry& registry);
 void register_array_functions(Registry& registry);
+void register_bit_functions(Registry& registry);
 void register_comparison_operators(Registry& registry);
 void register_datetime_arithmetic(Registry& registry);
 void register_datetime_fields(Registry& registry);
@@ -123,6 +124,7 @@ void register_json_functions(Registry& registry);
 void register_jsonb_functions(Registry& registry);
 void register_like_operators(Registry& registry);
 void register_template_functions(Registry& registry);
+void register_network_functions(Registry& registry);
 void register_numeric_functions(Registry& registry);
 void register_ordered_set_aggregates(Registry& registry);
 void register_regex_functions(Registry& registry);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "types/formats/network_format.h"
 #include "types/functions/registry.h"
 #include "types/text.h"
 #include "types/utf8.h"
@@ -37,7 +38,10 @@ std::string format_argument(const Call& call, std::size_t index) {
 
 // Returns the argument cast to text, which is how the other functions convert it.
 std::string cast_argument(const Call& call, std::size_t index) {
-  if (call.signature.argument_types[index] != kBool) return format_argument(call, index);
+  const TypeId type = call.signature.argument_types[index];
+  if (type == kInet)
+    return NetworkAddress::decode(call.arguments[index].get_string()).format_with_prefix();
+  if (type != kBool) return format_argument(call, index);
   return call.arguments[index].get_bool() ? "true" : "false";
 }
 

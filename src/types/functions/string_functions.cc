@@ -181,14 +181,18 @@ Result<std::string> encode_code_point(int64_t code_point) {
   return character;
 }
 
-void add_text_and_bytea_functions(Registry& registry, TypeId type) {
-  registry.add_operator("||", {type, type}, type, adapt<concatenate_strings>());
-  for (const string_view name : {"substring", "substr"}) {
-    registry.add_function(name, {type, kInt4}, type, adapt<get_substring>());
-    registry.add_function(name, {type, kInt4, kInt4}, type, adapt<get_substring>());
-  }
+void add_substring_functions(Registry& registry, TypeId type) {
+  registry.add_function("substring", {type, kInt4}, type, adapt<get_substring>());
+  registry.add_function("substring", {type, kInt4, kInt4}, type, adapt<get_substring>());
   registry.add_function("overlay", {type, type, kInt4}, type, adapt<overlay_string>());
   registry.add_function("overlay", {type, type, kInt4, kInt4}, type, adapt<overlay_string>());
+}
+
+void add_text_and_bytea_functions(Registry& registry, TypeId type) {
+  registry.add_operator("||", {type, type}, type, adapt<concatenate_strings>());
+  add_substring_functions(registry, type);
+  registry.add_function("substr", {type, kInt4}, type, adapt<get_substring>());
+  registry.add_function("substr", {type, kInt4, kInt4}, type, adapt<get_substring>());
   registry.add_function("position", {type, type}, kInt4, adapt<find_position>());
   registry.add_function("bit_length", {type}, kInt4,
                         adapt([](string_view text) { return text.size() * 8; }));
@@ -210,6 +214,7 @@ void add_length_functions(Registry& registry) {
 void register_string_functions(Registry& registry) {
   add_text_and_bytea_functions(registry, kText);
   add_text_and_bytea_functions(registry, kBytea);
+  add_substring_functions(registry, kBit);
   add_length_functions(registry);
 
   const auto add_text_function = [&registry](string_view name, TypeIds parameters,

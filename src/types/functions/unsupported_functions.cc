@@ -15,17 +15,17 @@ using enum TypeId;
 // Separated by spaces.
 constexpr const char* kFunctionNames =
     "abbrev aclexplode acosd acosh area array_dims array_fill array_positions "
-    "array_to_tsvector asind asinh atan2d atand atanh bit_count bound_box box broadcast "
+    "array_to_tsvector asind asinh atan2d atand atanh bound_box box "
     "cash_words center circle convert corr cosd cot cotd covar_pop covar_samp cume_dist "
-    "current_query datemultirange daterange diagonal diameter factorial family get_bit "
+    "current_query datemultirange daterange diagonal diameter factorial "
     "get_current_ts_config getdatabaseencoding getpgusername hashtextextended height "
-    "host hostmask int4multirange int4range int8multirange int8range is_normalized isclosed "
+    "int4multirange int4range int8multirange int8range is_normalized isclosed "
     "isempty isopen json_object json_strip_nulls jsonb_insert jsonb_object jsonb_set_lax line "
-    "lower_inc lower_inf lseg makeaclitem masklen mode multirange netmask network normalize "
+    "lower_inc lower_inf lseg makeaclitem mode multirange normalize "
     "npoints nummultirange numnode numrange oidvectortypes  parse_ident path pclose "
     "percent_rank percentile_cont percentile_disc phraseto_tsquery plainto_tsquery point polygon "
     "popen querytree radius regexp_count regexp_instr  "
-    "regexp_substr row_security_active set_bit set_byte set_masklen setseed setweight "
+    "regexp_substr row_security_active set_byte setseed setweight "
     "sind slope string_to_table strip tand timeofday to_ascii to_number "
     "to_tsquery to_tsvector trim_array tsmultirange tsquery_phrase tsrange tstzmultirange "
     "tstzrange tsvector_to_array unistr upper_inc upper_inf websearch_to_tsquery width "
@@ -76,6 +76,9 @@ bool is_postgres_function_name(std::string_view name) {
 
 void register_unsupported_functions(Registry& registry) {
   add_function_overloads(registry.functions);
+  for (const std::string_view name : {"bit_and", "bit_or", "bit_xor"}) {
+    registry.aggregates.add_unsupported_overload(name, {kBit});
+  }
   registry.operators.add_unsupported_name("@@");
   registry.operators.add_unsupported_name("@?");
   registry.operators.add_unsupported_overload("~~", {kBytea, kBytea});

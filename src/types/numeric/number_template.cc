@@ -102,12 +102,13 @@ Result<std::string> format_number_with_template(const Value& number, std::string
 
 Result<std::string> format_float_with_template(double number, int exact_digit_count,
                                                std::string_view format) {
-  const NumberTemplate layout = TRY(parse_template(format));
-  // PostgreSQL omits the fraction digits that the type does not guarantee.
+  NumberTemplate layout = TRY(parse_template(format));
+  // PostgreSQL omits the fraction digits that the type does not guarantee, and what follows them.
   const auto integer_digit_count =
       static_cast<int>(fmt::formatted_size("{:.0f}", std::abs(number)));
   const int scale = std::clamp(exact_digit_count - integer_digit_count, 0,
                                static_cast<int>(layout.fraction_part.size()));
+  if (scale < std::ssize(layout.fraction_part) && !layout.is_unpadded) layout.suffix.clear();
   return apply_template(layout, fmt::format("{:.{}f}", number, scale));
 }
 

@@ -21,6 +21,7 @@ class FunctionFuzzTest : public testing::Test {
   FunctionFuzzTest() {
     context_.time_zone = TimeZone::parse("Pacific/Auckland").value();
     for (const TypeInfo& type : get_all_types()) {
+      if (get_scalar_type(type.id) == TypeId::kRecord) values_[type.id].emplace_back();
       if (type.category == TypeCategory::kPseudo || type.id == TypeId::kUnknown) continue;
       types_.push_back(type.id);
       values_[type.id].emplace_back();

@@ -96,7 +96,6 @@ SELECT 1 +;
 -- unsupported
 SELECT ctid FROM t;
 SELECT ARRAY[[1], [2]];
-SELECT B'101';
 SELECT name COLLATE "en_US" FROM t;
 SELECT make_date(year => 2024, month => 1, day => 1);
 SELECT concat(VARIADIC ARRAY['a']);

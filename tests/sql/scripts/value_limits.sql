@@ -46,4 +46,4 @@ SELECT '1'::"interval"(3);
 
 -- unsupported
 SELECT NULL::nummultirange;
-SELECT NULL::_inet;
+SELECT NULL::_macaddr;
