@@ -87,17 +87,28 @@ GRANT SELECT ON ALL TABLES IN SCHEMA archive TO shop;
 INSERT INTO orders (customer_id) SELECT min(id) FROM customers;
 RESET search_path;
 
-RESET search_path;
-CREATE DOMAIN weight AS numeric(6, 1) NOT NULL DEFAULT 1 CHECK (VALUE > 0);
-CREATE TYPE crate AS (gross weight, labels text[]);
-CREATE SEQUENCE seals;
-CREATE DOMAIN seal AS bigint DEFAULT nextval('seals');
-CREATE DOMAIN air_crate AS crate CHECK ((VALUE).gross < 100);
-COMMENT ON DOMAIN weight IS 'in kg';
-COMMENT ON TYPE crate IS 'packed';
-CREATE TABLE loads (seal seal, net weight, crate air_crate DEFAULT '(2,"{a b}")', spares crate[]);
-INSERT INTO loads (net, spares) VALUES (DEFAULT, '{"(3,)",NULL}'), (900, NULL);
-ALTER DOMAIN seal ADD CONSTRAINT is_new CHECK (VALUE > 1) NOT VALID;
-ALTER TABLE loads ADD UNIQUE NULLS NOT DISTINCT (spares) INCLUDE (net);
-CREATE UNIQUE INDEX ON loads (seal) INCLUDE (crate, net) NULLS NOT DISTINCT;
-ALTER TABLE loads ADD scanner inet DEFAULT '10.0.0.1/8', ADD flags bit(3) DEFAULT B'101', ADD tags varbit DEFAULT '10';
+CREATE DOMAIN postcode AS varchar(8) NOT NULL DEFAULT '0000' CHECK (VALUE ~ '^[0-9]+$');
+CREATE TYPE address AS (code postcode, lines text[]);
+CREATE DOMAIN local_address AS address CHECK ((VALUE).code < '5');
+COMMENT ON DOMAIN postcode IS 'digits only';
+COMMENT ON TYPE address IS 'postal';
+CREATE SEQUENCE visit_numbers;
+CREATE DOMAIN visit_number AS bigint DEFAULT nextval('visit_numbers');
+CREATE EXTENSION "uuid-ossp";
+CREATE EXTENSION pgcrypto SCHEMA archive;
+CREATE TABLE visits (
+  number visit_number,
+  area postcode,
+  home local_address DEFAULT '(2,"{a b}")',
+  others address[],
+  client inet DEFAULT '10.0.0.1/8',
+  consents bit(3) DEFAULT B'101',
+  pages varbit DEFAULT '10',
+  token uuid DEFAULT uuid_generate_v4(),
+  UNIQUE NULLS NOT DISTINCT (others) INCLUDE (area)
+);
+INSERT INTO visits (area, others) VALUES (DEFAULT, '{"(3,)",NULL}'), ('900', NULL);
+ALTER DOMAIN visit_number ADD CONSTRAINT is_new CHECK (VALUE > 1) NOT VALID;
+CREATE UNIQUE INDEX ON visits (number) INCLUDE (home, area) NULLS NOT DISTINCT;
+CREATE INDEX ON visits (archive.digest(token::text, 'sha1'));
+CREATE VIEW archive.visit_keys AS SELECT uuid_generate_v5(token, 'a') FROM visits;

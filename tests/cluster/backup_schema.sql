@@ -130,3 +130,9 @@ ALTER DOMAIN seal ADD CONSTRAINT is_new CHECK (VALUE > 1) NOT VALID;
 ALTER TABLE loads ADD UNIQUE NULLS NOT DISTINCT (spares) INCLUDE (net);
 CREATE UNIQUE INDEX ON loads (seal) INCLUDE (crate, net) NULLS NOT DISTINCT;
 ALTER TABLE loads ADD scanner inet DEFAULT '10.0.0.1/8', ADD flags bit(3) DEFAULT B'101', ADD tags varbit DEFAULT '10';
+
+CREATE EXTENSION "uuid-ossp";
+CREATE EXTENSION pgcrypto SCHEMA "Old Depot";
+ALTER TABLE loads ADD key uuid DEFAULT uuid_generate_v4();
+CREATE INDEX ON loads ("Old Depot".digest(key::text, 'sha1'));
+CREATE VIEW "Old Depot".load_keys AS SELECT uuid_generate_v5(key, 'a') FROM loads;

@@ -79,6 +79,11 @@ Texts get_vocabulary(std::string_view name, std::size_t index, const Overload& o
 bool is_compared_by_call(std::string_view name, const Overload& overload) {
   static const std::set<std::string_view> kExcluded = {"random",
                                                        "gen_random_uuid",
+                                                       "gen_random_bytes",
+                                                       "gen_salt",
+                                                       "crypt",
+                                                       "digest",
+                                                       "hmac",
                                                        "now",
                                                        "transaction_timestamp",
                                                        "statement_timestamp",
@@ -88,7 +93,7 @@ bool is_compared_by_call(std::string_view name, const Overload& overload) {
                                                        "pg_partition_ancestors",
                                                        "generate_series"};
   const std::vector<TypeId>& types = overload.parameter_types;
-  return !kExcluded.contains(name) && !name.starts_with('_') &&
+  return !kExcluded.contains(name) && !name.starts_with('_') && !name.starts_with("uuid_") &&
          std::ranges::count(types, kRegproc) == 0 && std::ranges::count(types, kAnyEnum) == 0 &&
          std::ranges::count(types, kRecord) == 0 && !(name == "age" && types.size() == 1) &&
          !(name == "to_timestamp" && types.size() == 2);

@@ -6,6 +6,7 @@
 #include "sql/binder/bind_window.h"
 #include "sql/binder/coercion.h"
 #include "sql/binder/collation.h"
+#include "sql/catalog/extensions.h"
 #include "types/overload.h"
 
 namespace quorate::binder {
@@ -13,12 +14,39 @@ namespace {
 
 using plan::make_expression;
 
-Result<void> check_schema(const Catalog& catalog, const ast::QualifiedName& name) {
+Result<void> check_extension_call(StatementState& state, const AvailableExtension& available,
+                                  const ast::QualifiedName& name) {
+  const StatementContext& context = state.context;
+  const Catalog& catalog = *context.catalog;
+  const ExtensionSchema* extension = find_installed_extension(catalog, &available);
+  if (extension == nullptr ||
+      std::ranges::count(catalog.list_searched_namespaces(name.schema, context.get_search_path()),
+                         catalog.get_namespace_id_of(extension->id)) == 0) {
+    return Failure(
+        Error({.code = ErrorCode::kUndefinedFunction,
+               .message = fmt::format("function {} does not exist", name.name),
+               .hint = fmt::format(
+                   R"(Run CREATE EXTENSION "{}", and name its schema or add that to search_path.)",
+                   available.name)}));
+  }
+  if (state.trace == nullptr) return {};
+  state.trace->named_objects.push_back(extension->id);
+  if (state.current_view == nullptr)
+    state.trace->namespace_names[name.position] = catalog.get_namespace_of(extension->id);
+  return {};
+}
+
+Result<void> check_schema(StatementState& state, const ast::QualifiedName& name) {
+  if (const AvailableExtension* extension = find_extension_of(name.name))
+    return check_extension_call(state, *extension, name);
   if (name.schema.empty() || name.schema == kSystemNamespace ||
       name.schema == "information_schema") {
     return {};
   }
-  TRY(catalog.resolve_namespace(name.schema));
+  TRY(state.context.catalog->resolve_namespace(name.schema));
+  // pg_catalog has this function too.
+  if (name.name == "gen_random_uuid")
+    return check_extension_call(state, *find_available_extension("pgcrypto"), name);
   return make_error(ErrorCode::kUndefinedFunction, "function {}.{} does not exist", name.schema,
                     name.name);
 }
@@ -272,7 +300,7 @@ Result<plan::AggregateCall> bind_aggregate_call(const Clause& clause, const ast:
 
 Result<plan::SetFunctionCall> bind_set_function(const Clause& clause, const ast::FunctionCall& call,
                                                 std::span<const ast::Expression> arguments) {
-  TRY(check_schema(*clause.state.context.catalog, call.name));
+  TRY(check_schema(clause.state, call.name));
   TRY(check_plain_call(call));
   plan::SetFunctionCall result{.name = call.name.name,
                                .arguments = TRY(bind_expressions(clause, arguments))};
@@ -320,7 +348,7 @@ Result<std::vector<ScopeColumn>> extract_set_function(const Clause& clause,
 
 Result<Expression> bind_function_call(const Clause& clause, const ast::FunctionCall& call,
                                       std::span<const ast::Expression> arguments) {
-  TRY(check_schema(*clause.state.context.catalog, call.name));
+  TRY(check_schema(clause.state, call.name));
   const std::string& name = call.name.name;
   if (call.window) return extract_window_call(clause, call, arguments);
   if (call.is_within_group || is_aggregate_name(name)) {

@@ -82,6 +82,7 @@ class ScriptBuilder {
     add_locale();
     stage_ = "tables";
     add_namespaces();
+    add_extensions();
     TRY(add_types());
     TRY(add_tables_and_sequences());
     stage_ = "rows";
@@ -172,6 +173,13 @@ class ScriptBuilder {
       if (const ObjectOption* comment = catalog_.find_option({id}, kCommentOptionName)) {
         add_comment("SCHEMA", quote_identifier(name), comment->value);
       }
+    }
+  }
+
+  void add_extensions() {
+    for (const ExtensionSchema* extension : list_schemas<ExtensionSchema>(context_)) {
+      add_step(fmt::format("CREATE EXTENSION {} SCHEMA {}", quote_identifier(extension->name),
+                           quote_identifier(catalog_.get_namespace_of(extension->id))));
     }
   }
 

@@ -140,6 +140,7 @@ void Catalog::update_lookup_maps(const CatalogObject& object, bool is_insertion)
                         [&](const NamespaceSchema& schema) {
                           update_map(namespace_ids_by_name_, schema.name, schema.id, is_insertion);
                         },
+                        [](const ExtensionSchema& /*extension*/) {},
                         [&](const ObjectOption& option) {
                           update_list(options_by_owner_, option.owner, &option, is_insertion);
                         },

@@ -24,7 +24,7 @@
 namespace quorate {
 
 using CatalogObject = std::variant<TableSchema, ViewSchema, SequenceSchema, RoleSchema, TypeSchema,
-                                   ObjectOption, NamespaceSchema>;
+                                   ObjectOption, NamespaceSchema, ExtensionSchema>;
 
 [[nodiscard]] ObjectId get_object_id(const CatalogObject& object);
 [[nodiscard]] std::string_view get_object_name(const CatalogObject& object);

@@ -236,4 +236,10 @@ struct SequenceSchema {
   std::string comment;
 };
 
+// An installed extension, whose functions are built in (see extensions.h).
+struct ExtensionSchema {
+  ObjectId id = 0;
+  std::string name;
+};
+
 }  // namespace quorate

@@ -7,6 +7,7 @@
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/domains.h"
 #include "sql/ddl/drop.h"
+#include "sql/ddl/extension_commands.h"
 #include "sql/ddl/namespaces.h"
 #include "sql/ddl/reindex.h"
 #include "sql/ddl/role_commands.h"
@@ -50,6 +51,8 @@ Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, const DdlParam
           [&](const ast::CreateNamespace& body) { return create_namespace(editor, body); },
           [&](const ast::DropNamespaces& body) { return drop_namespaces(editor, body); },
           [&](const ast::SetNamespaceComment& body) { return set_namespace_comment(editor, body); },
+          [&](const ast::CreateExtension& body) { return create_extension(editor, body); },
+          [&](const ast::DropExtensions& body) { return drop_extensions(editor, body); },
           [&](const ast::DefineRole& body) { return define_role(editor, body); },
           [&](const ast::DropRoles& body) { return drop_roles(editor, body); },
           [&](const ast::ChangePrivileges& body) { return change_privileges(editor, body); },

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "sql/catalog/extensions.h"
 #include "sql/ddl/relation_references.h"
 #include "sql/ddl/stored_expression.h"
 
@@ -9,6 +10,14 @@ namespace quorate {
 namespace {
 
 using enum Dependency::Part;
+
+std::optional<ObjectId> find_called_extension(const Catalog& catalog, ast::Expression& expression) {
+  const auto* call = std::get_if<ast::FunctionCall>(&expression.node);
+  if (call == nullptr) return std::nullopt;
+  const ExtensionSchema* extension =
+      find_installed_extension(catalog, find_extension_of(call->name.name));
+  return extension == nullptr ? std::nullopt : std::optional(extension->id);
+}
 
 class DependencyCollector {
  public:
@@ -87,7 +96,8 @@ Result<std::vector<ObjectId>> list_named_objects(const Catalog& catalog, std::st
   ast::Expression root = TRY(parse_stored_expression(sql));
   std::set<ObjectId> ids;
   visit_expressions(root, [&](ast::Expression& expression) {
-    for (const auto find_object : {find_named_relation, find_named_type, find_named_namespace}) {
+    for (const auto find_object :
+         {find_named_relation, find_named_type, find_named_namespace, find_called_extension}) {
       if (const std::optional<ObjectId> id = find_object(catalog, expression)) ids.insert(*id);
     }
   });

@@ -6,9 +6,9 @@
 #include "sql/catalog/catalog.h"
 
 // What the parts of tables and types depend on: the types of their columns, and the relations,
-// types and schemas that their expressions name. DROP, pg_depend and the order of a restore derive
-// it from the definitions, so it is not stored. A view lists its own in ViewSchema::dependencies,
-// and a foreign key its parent.
+// types, schemas and extensions that their expressions name. DROP, pg_depend and the order of a
+// restore derive it from the definitions, so it is not stored. A view lists its own in
+// ViewSchema::dependencies, and a foreign key its parent.
 
 namespace quorate {
 
@@ -32,8 +32,8 @@ struct Dependency {
   ObjectId referenced_id = 0;
 };
 
-// Returns the existing objects that the casts and literals of a stored expression name. sql may be
-// empty.
+// Returns the existing objects that the calls, casts and literals of a stored expression name. sql
+// may be empty.
 Result<std::vector<ObjectId>> list_named_objects(const Catalog& catalog, std::string_view sql);
 
 // Lists those of each owner in the order of Part.

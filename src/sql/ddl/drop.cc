@@ -38,7 +38,7 @@ class ObjectDropper {
   ObjectDropper(CatalogEditor& editor, bool cascades, std::set<ObjectId> targets = {})
       : editor_(editor), cascades_(cascades), targets_(std::move(targets)) {}
 
-  // Does nothing if the table, view, sequence or type is already gone.
+  // Does nothing if the object is already gone.
   Result<void> drop_object(ObjectId id) {
     const Catalog& catalog = editor_.get_catalog();
     if (const auto* table = catalog.find_object<TableSchema>(id)) return drop_table(*table);
@@ -46,7 +46,10 @@ class ObjectDropper {
       return drop_sequence(*sequence);
     }
     if (const auto* type = catalog.find_object<TypeSchema>(id))
-      return drop_type_or_namespace(id, "type " + type->name);
+      return drop_non_relation(id, "type " + type->name);
+    if (const auto* extension = catalog.find_object<ExtensionSchema>(id)) {
+      return drop_non_relation(id, "extension " + extension->name);
+    }
     const auto* view = catalog.find_object<ViewSchema>(id);
     if (view == nullptr) return {};
     return drop_views({&view, 1}, "");
@@ -87,7 +90,7 @@ class ObjectDropper {
     return editor_.put_object(std::move(table));
   }
 
-  Result<void> drop_type_or_namespace(ObjectId id, std::string_view description) {
+  Result<void> drop_non_relation(ObjectId id, std::string_view description) {
     // The defaults of two domains can name each other.
     if (!dropped_ids_.insert(id).second) return {};
     TRY(add_missing_dependencies(editor_, id));
@@ -341,8 +344,7 @@ Result<void> drop_objects(CatalogEditor& editor, std::span<const ObjectId> ids, 
 
 Result<void> drop_empty_namespace(CatalogEditor& editor, ObjectId id, bool cascades) {
   return ObjectDropper(editor, cascades)
-      .drop_type_or_namespace(
-          id, fmt::format("schema {}", editor.get_catalog().get_namespace_name(id)));
+      .drop_non_relation(id, fmt::format("schema {}", editor.get_catalog().get_namespace_name(id)));
 }
 
 Result<void> drop_constraint(CatalogEditor& editor, ConstraintId constraint, bool cascades) {

@@ -12,7 +12,7 @@ Result<void> drop_objects(CatalogEditor& editor, const ast::DropObjects& stateme
 // Removes a table, view or sequence without cascading.
 Result<void> drop_unused_relation(CatalogEditor& editor, ObjectId id);
 
-// Takes the ids of tables, views and sequences, and then those of types.
+// Takes the ids of tables, views and sequences, and then those of types and extensions.
 Result<void> drop_objects(CatalogEditor& editor, std::span<const ObjectId> ids, bool cascades);
 
 Result<void> drop_empty_namespace(CatalogEditor& editor, ObjectId id, bool cascades);

@@ -47,15 +47,11 @@ ObjectOption make_frozen_option(const TableSchema& table, Duration timeout) {
 // Returns the objects, other than relations, that binding an expression can need.
 std::vector<CatalogObject> list_types_and_options(const Catalog& catalog) {
   std::vector<CatalogObject> objects;
-  for (const TypeSchema* schema : catalog.list_objects<TypeSchema>()) {
-    objects.emplace_back(*schema);
-  }
-  for (const NamespaceSchema* schema : catalog.list_objects<NamespaceSchema>()) {
-    objects.emplace_back(*schema);
-  }
-  for (const ObjectOption* option : catalog.list_objects<ObjectOption>()) {
-    objects.emplace_back(*option);
-  }
+  const auto append_object = [&](const auto* schema) { objects.emplace_back(*schema); };
+  std::ranges::for_each(catalog.list_objects<TypeSchema>(), append_object);
+  std::ranges::for_each(catalog.list_objects<NamespaceSchema>(), append_object);
+  std::ranges::for_each(catalog.list_objects<ExtensionSchema>(), append_object);
+  std::ranges::for_each(catalog.list_objects<ObjectOption>(), append_object);
   return objects;
 }
 

@@ -95,6 +95,9 @@ Result<std::string> format_stored_expression(ast::Expression expression, Stateme
   BindingTrace trace;
   TRY(bind_row_expression(expression, context, table, type, clause, &trace));
   visit_expressions(expression, [&](ast::Expression& node) {
+    if (auto* call = std::get_if<ast::FunctionCall>(&node.node)) {
+      call->name.schema = get_stored_qualifier(trace.namespace_names[call->name.position]);
+    }
     auto* cast = std::get_if<ast::Cast>(&node.node);
     if (cast != nullptr && !is_built_in_type_name(cast->type.name)) {
       cast->type.schema = get_stored_qualifier(trace.namespace_names[cast->type.position]);

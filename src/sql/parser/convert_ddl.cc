@@ -196,11 +196,12 @@ Result<ast::DdlStatement> convert_create_namespace(const CreateSchemaStmt& state
   return ast::DdlStatement{std::move(result), "CREATE SCHEMA"};
 }
 
-ast::DdlStatement convert_drop_namespaces(const DropStmt& statement) {
-  return {ast::DropNamespaces{.names = convert_strings(statement.objects),
-                              .if_exists = statement.missing_ok,
-                              .cascades = statement.behavior == DROP_CASCADE},
-          "DROP SCHEMA"};
+template <typename Body>
+ast::DdlStatement convert_unqualified_drop(const DropStmt& statement, const char* tag) {
+  return {Body{.names = convert_strings(statement.objects),
+               .if_exists = statement.missing_ok,
+               .cascades = statement.behavior == DROP_CASCADE},
+          tag};
 }
 
 Result<ast::DdlStatement> convert_drop(const DropStmt& statement, const ObjectKindName& kind) {
@@ -413,7 +414,12 @@ Result<std::optional<ast::DdlStatement>> convert_ddl_statement(const Node* node,
       return make_unsupported_error("SET SCHEMA");
     case T_DropStmt: {
       if (cast_node<DropStmt>(node).removeType == OBJECT_SCHEMA) {
-        return convert_drop_namespaces(cast_node<DropStmt>(node));
+        return convert_unqualified_drop<ast::DropNamespaces>(cast_node<DropStmt>(node),
+                                                             "DROP SCHEMA");
+      }
+      if (cast_node<DropStmt>(node).removeType == OBJECT_EXTENSION) {
+        return convert_unqualified_drop<ast::DropExtensions>(cast_node<DropStmt>(node),
+                                                             "DROP EXTENSION");
       }
       const ObjectKindName* kind = find_object_kind(cast_node<DropStmt>(node).removeType);
       if (kind == nullptr) return std::nullopt;

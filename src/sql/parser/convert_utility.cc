@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/extensions.h"
 #include "sql/parser/convert_ddl.h"
 #include "sql/parser/format.h"
 #include "sql/parser/keywords.h"
@@ -170,10 +171,31 @@ Result<ast::NoOperation> convert_vacuum(const VacuumStmt& statement) {
   return result;
 }
 
-// pg_stat_statements is built in, and a dump of PostgreSQL creates it and sets its comment.
-Result<ast::NoOperation> convert_extension_command(std::string_view name, const char* tag) {
-  if (name == "pg_stat_statements") return ast::NoOperation{.tag = tag};
+// It is always installed, and a dump of PostgreSQL creates it.
+constexpr std::string_view kBuiltInExtension = "pg_stat_statements";
+
+Result<void> check_extension_name(std::string_view name) {
+  if (name == kBuiltInExtension || find_available_extension(name) != nullptr) return {};
   return make_unsupported_error(fmt::format("CREATE EXTENSION {}", name));
+}
+
+Result<ast::UtilityStatement> convert_create_extension(const CreateExtensionStmt& statement) {
+  constexpr const char* kTag = "CREATE EXTENSION";
+  TRY(check_extension_name(statement.extname));
+  if (statement.extname == kBuiltInExtension)
+    return ast::UtilityStatement{ast::NoOperation{.tag = kTag}};
+  ast::CreateExtension result{.name = {.name = statement.extname},
+                              .if_not_exists = statement.if_not_exists};
+  for (const DefElem* option : get_elements<DefElem>(statement.options)) {
+    const std::string_view name = option->defname;
+    if (name == "schema") result.name.schema = get_string(option->arg);
+    if (name == "new_version" &&
+        get_string(option->arg) != find_available_extension(statement.extname)->version) {
+      return make_unsupported_error(
+          fmt::format("version {} of {}", get_string(option->arg), statement.extname));
+    }
+  }
+  return ast::UtilityStatement{ast::DdlStatement{std::move(result), kTag}};
 }
 
 Result<ast::NoOperation> convert_alter_view(const AlterTableStmt& statement) {
@@ -207,8 +229,9 @@ Result<ast::UtilityStatement> convert_utility_statement(const Node* node,
     return wrap_statement(convert_alter_view(cast_node<AlterTableStmt>(node)));
   }
   if (get_tag(node) == T_CommentStmt && cast_node<CommentStmt>(node).objtype == OBJECT_EXTENSION) {
-    return wrap_statement(
-        convert_extension_command(get_string(cast_node<CommentStmt>(node).object), "COMMENT"));
+    // A dump repeats the fixed comment of each extension.
+    TRY(check_extension_name(get_string(cast_node<CommentStmt>(node).object)));
+    return Statement{ast::NoOperation{.tag = "COMMENT"}};
   }
   switch (get_tag(node)) {
     case T_TransactionStmt:
@@ -254,8 +277,7 @@ Result<ast::UtilityStatement> convert_utility_statement(const Node* node,
     case T_LockStmt:
       return wrap_statement(convert_lock(cast_node<LockStmt>(node)));
     case T_CreateExtensionStmt:
-      return wrap_statement(convert_extension_command(cast_node<CreateExtensionStmt>(node).extname,
-                                                      "CREATE EXTENSION"));
+      return convert_create_extension(cast_node<CreateExtensionStmt>(node));
     case T_CheckPointStmt:
       return Statement{ast::NoOperation{.tag = "CHECKPOINT"}};
     case T_UnlistenStmt:

@@ -343,12 +343,24 @@ struct SetNamespaceComment {
   std::string text;
 };
 
+struct CreateExtension {
+  QualifiedName name;
+  bool if_not_exists = false;
+};
+
+struct DropExtensions {
+  std::vector<std::string> names;
+  bool if_exists = false;
+  bool cascades = false;
+};
+
 struct DdlStatement {
   std::variant<CreateTable, CreateTableAs, CreateIndex, Reindex, CreateView, CreateSequence,
                AlterSequence, DropObjects, Truncate, AlterTable, RenameObject, SetComment,
                CreateEnum, AddEnumValue, RenameType, DropTypes, DefineRole, DropRoles,
                ChangePrivileges, ChangeOwner, CreateNamespace, DropNamespaces, SetNamespaceComment,
-               CreateComposite, CreateDomain, AlterDomain, SetTypeComment>
+               CreateComposite, CreateDomain, AlterDomain, SetTypeComment, CreateExtension,
+               DropExtensions>
       body;
   // The command tag, such as "DROP INDEX".
   std::string tag;

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <span>
 
+#include "sql/catalog/extensions.h"
 #include "sql/catalog/object_names.h"
 #include "types/type.h"
 
@@ -66,7 +67,8 @@ class NodeFormatter {
     if (operands_.empty() && std::ranges::count(kKeywords, call.name.name) != 0) {
       return absl::AsciiStrToUpper(call.name.name);
     }
-    return format_call(quote_identifier(call.name.name));
+    const bool keeps_schema = find_extension_of(call.name.name) != nullptr;
+    return format_call(format_qualified_name(keeps_schema ? call.name.schema : "", call.name.name));
   }
 
   Result<std::string> operator()(const ast::Cast& cast) const {

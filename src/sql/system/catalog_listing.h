@@ -22,6 +22,7 @@ inline constexpr ObjectId kPgClassId = 1259;
 inline constexpr ObjectId kPgAttrdefId = 2604;
 inline constexpr ObjectId kPgConstraintId = 2606;
 inline constexpr ObjectId kPgNamespaceId = 2615;
+inline constexpr ObjectId kPgExtensionId = 3079;
 inline constexpr ObjectId kHeapAccessMethodId = 2;
 inline constexpr ObjectId kBtreeAccessMethodId = 403;
 inline constexpr ObjectId kDefaultCollationId = 100;

@@ -1,6 +1,7 @@
 #include <set>
 
 #include "sql/catalog/database_locale.h"
+#include "sql/catalog/extensions.h"
 #include "sql/parser/keyword_list.h"
 #include "sql/system/catalog_listing.h"
 #include "sql/system/definitions.h"
@@ -339,6 +340,36 @@ void add_pg_get_keywords(SystemObjects& objects) {
         }}});
 }
 
+void add_extension_tables(SystemObjects& objects) {
+  using Item = const ExtensionSchema*;
+  add_virtual_table<Item>(
+      objects, {kPgExtensionId, "pg_extension"}, list_schemas<ExtensionSchema>,
+      {{"oid", kOid, &ExtensionSchema::id},
+       {"extname", kName, &ExtensionSchema::name},
+       {"extnamespace", kOid,
+        [](Item item, const StatementContext& context) {
+          return context.catalog->get_namespace_id_of(item->id);
+        }},
+       {"extrelocatable", kBool, false},
+       {"extversion", kText,
+        [](Item item) { return find_available_extension(item->name)->version; }},
+       {"extconfig", *find_array_type(kOid), kNull},
+       {"extcondition", kTextArray, kNull}});
+  add_virtual_table<AvailableExtension>(
+      objects, {12206, "pg_available_extensions"},
+      [](const StatementContext& /*context*/) {
+        return std::vector(kAvailableExtensions.begin(), kAvailableExtensions.end());
+      },
+      {{"name", kName, &AvailableExtension::name},
+       {"default_version", kText, &AvailableExtension::version},
+       {"installed_version", kText,
+        [](const AvailableExtension& item, const StatementContext& context) {
+          return make_optional_if(find_installed_extension(*context.catalog, &item) != nullptr,
+                                  item.version);
+        }},
+       {"comment", kText, &AvailableExtension::comment}});
+}
+
 }  // namespace
 
 void add_database_tables(SystemObjects& objects) {
@@ -353,6 +384,7 @@ void add_database_tables(SystemObjects& objects) {
   add_pg_roles(objects);
   add_pg_db_role_setting(objects);
   add_pg_get_keywords(objects);
+  add_extension_tables(objects);
 }
 
 }  // namespace quorate

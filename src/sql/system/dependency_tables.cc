@@ -34,10 +34,11 @@ struct DependencyEntry {
 
 using Dependencies = std::vector<DependencyEntry>;
 
-// Returns the class and the OID of the type, relation or schema id.
+// Returns the class and the OID of the object id.
 std::pair<ObjectId, ObjectId> get_object_address(const Catalog& catalog, ObjectId id) {
   if (const auto* type = catalog.find_object<TypeSchema>(id))
     return {kPgTypeId, get_oid(type->type)};
+  if (catalog.find_object<ExtensionSchema>(id) != nullptr) return {kPgExtensionId, id};
   return {catalog.get_namespace_name(id).empty() ? kPgClassId : kPgNamespaceId, id};
 }
 

@@ -28,9 +28,6 @@ constexpr auto kEmptyTables = std::to_array<EmptyTable>({
     {826, "pg_default_acl", "oid defaclrole defaclnamespace defaclobjtype:char defaclacl:text[]"},
     {3466, "pg_event_trigger",
      "oid evtname:name evtevent:name evtowner evtfoid:regproc evtenabled:char evttags:text[]"},
-    {3079, "pg_extension",
-     "oid extname:name extnamespace extrelocatable:bool extversion:text extconfig:oid[] "
-     "extcondition:text[]"},
     {2328, "pg_foreign_data_wrapper",
      "oid fdwname:name fdwowner fdwhandler:regproc fdwvalidator:regproc fdwacl:text[] "
      "fdwoptions:text[]"},

@@ -126,6 +126,9 @@ Result<std::string> format_visible_expression(const StatementContext& context,
   if (sql.empty() || can_read_stored_sql(context)) return std::string(sql);
   ast::Expression root = TRY(parse_stored_expression(sql));
   visit_expressions(root, [&](ast::Expression& expression) {
+    // format_expression omits the schema of a function unless an extension has it.
+    auto* call = std::get_if<ast::FunctionCall>(&expression.node);
+    if (call != nullptr && call->name.schema.empty()) call->name.schema = kPublicNamespace;
     auto* cast = std::get_if<ast::Cast>(&expression.node);
     if (cast == nullptr) return;
     if (cast->type.schema.empty() && !is_built_in_type_name(cast->type.name))

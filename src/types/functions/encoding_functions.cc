@@ -6,6 +6,7 @@
 
 #include "types/bytes.h"
 #include "types/formats/bytes_format.h"
+#include "types/functions/digest.h"
 #include "types/functions/registry.h"
 #include "types/text.h"
 #include "types/utf8.h"
@@ -20,13 +21,7 @@ using std::string_view;
 
 template <const EVP_MD* (*kAlgorithm)()>
 Result<std::string> compute_digest(string_view bytes) {
-  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
-  unsigned size = 0;
-  if (EVP_Digest(bytes.data(), bytes.size(), digest.data(), &size, kAlgorithm(), nullptr) != 1) {
-    return make_error(ErrorCode::kInternalError, "could not compute {} hash",
-                      EVP_MD_get0_name(kAlgorithm()));
-  }
-  return std::string(digest.begin(), digest.begin() + size);
+  return compute_digest_with(kAlgorithm(), bytes);
 }
 
 Result<std::string> compute_md5(string_view bytes) {
@@ -119,15 +114,6 @@ std::string format_size(std::int64_t bytes) {
   return fmt::format("{}{} {}", bytes < 0 ? "-" : "", (half_units + 1) / 2, kUnits.at(unit));
 }
 
-// Sets the version to 4 and the variant to that of RFC 4122.
-std::string generate_uuid(const Call& call) {
-  RandomGenerator& random = call.context.random;
-  std::string bytes;
-  append_big_endian((random.generate_bits() & ~std::uint64_t{0xF000}) | 0x4000U, bytes);
-  append_big_endian((random.generate_bits() >> 2U) | (std::uint64_t{1} << 63U), bytes);
-  return bytes;
-}
-
 }  // namespace
 
 void register_encoding_functions(Registry& registry) {
@@ -145,7 +131,6 @@ void register_encoding_functions(Registry& registry) {
   registry.add_function("to_hex", {kInt4}, kText, adapt<format_hexadecimal<std::uint32_t>>());
   registry.add_function("to_hex", {kInt8}, kText, adapt<format_hexadecimal<std::uint64_t>>());
   registry.add_function("pg_size_pretty", {kInt8}, kText, adapt<format_size>());
-  registry.add_function("gen_random_uuid", {}, kUuid, adapt<generate_uuid>(), kVolatileFunction);
 }
 
 }  // namespace quorate

@@ -16,6 +16,7 @@ Registry build_registry() {
            register_array_functions,
            register_bit_functions,
            register_comparison_operators,
+           register_crypto_functions,
            register_datetime_arithmetic,
            register_datetime_fields,
            register_datetime_functions,
@@ -35,6 +36,7 @@ Registry build_registry() {
            register_string_formatting,
            register_string_functions,
            register_unsupported_functions,
+           register_uuid_functions,
        }) {
     register_routines(registry);
   }

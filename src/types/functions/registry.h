@@ -114,6 +114,7 @@ void register_aggregates(Registry& registry);
 void register_array_functions(Registry& registry);
 void register_bit_functions(Registry& registry);
 void register_comparison_operators(Registry& registry);
+void register_crypto_functions(Registry& registry);
 void register_datetime_arithmetic(Registry& registry);
 void register_datetime_fields(Registry& registry);
 void register_datetime_functions(Registry& registry);
@@ -133,5 +134,6 @@ void register_statistical_aggregates(Registry& registry);
 void register_string_formatting(Registry& registry);
 void register_string_functions(Registry& registry);
 void register_unsupported_functions(Registry& registry);
+void register_uuid_functions(Registry& registry);
 
 }  // namespace quorate

@@ -14,6 +14,7 @@ using enum TypeId;
 
 // Separated by spaces.
 constexpr const char* kFunctionNames =
+    "armor dearmor decrypt decrypt_iv encrypt encrypt_iv "
     "abbrev aclexplode acosd acosh area array_dims array_fill array_positions "
     "array_to_tsvector asind asinh atan2d atand atanh bound_box box "
     "cash_words center circle convert corr cosd cot cotd covar_pop covar_samp cume_dist "
@@ -34,7 +35,7 @@ constexpr const char* kFunctionNames =
 // The families of functions that share a prefix, separated by spaces.
 constexpr const char* kFunctionPrefixes =
     "brin_ cursor_to_xml database_to_xml enum_ gin_ has_ inet_ json_populate_ json_to_ "
-    "jsonb_path_ jsonb_populate_ jsonb_to_ lo_ pg_ query_to_xml range_ regr_ schema_to_xml "
+    "jsonb_path_ jsonb_populate_ jsonb_to_ lo_ pg_ pgp_ query_to_xml range_ regr_ schema_to_xml "
     "table_to_xml to_reg ts_ txid_ xml";
 
 void add_function_overloads(OverloadTable<Function>& functions) {
