@@ -40,6 +40,7 @@ def psql(run_client):
     (r"\d+ heavy_parcels", ["View definition:"]),
     (r"\dt+", ["public | depots | table | quorate | permanent | heap | 16 kB |"]),
     (r"\dn", ["List of schemas"]),
+    (r"\df lower", ["pg_catalog | lower | text | text | func"]),
     (r"\l", ["quorate | quorate | UTF8 | C | C.utf8 | | libc |"]),
 ])
 def test_describe_commands(psql, command, expected_lines):

@@ -264,6 +264,7 @@ class FromBinder {
     const Slot first_slot = state_.allocate_slots(table.columns.size());
     const Slot oid_slot = state_.allocate_slots();
     ScopeTable scope_table = make_scope_table(name, table.columns, first_slot);
+    scope_table.is_system_table = true;
     scope_table.system_columns.push_back({"tableoid", oid_slot, {TypeId::kOid}});
     std::vector<plan::Assignment> assignments;
     assignments.push_back(
@@ -279,10 +280,10 @@ class FromBinder {
       column.slot = state_.allocate_slots();
       assignments.push_back({column.slot, std::move(call)});
     }
-    if (state_.trace != nullptr && state_.trace->hides_added_system_columns &&
-        state_.current_view == nullptr) {
+    if (state_.trace != nullptr && state_.current_view == nullptr) {
       std::erase_if(scope_table.columns, [&](const ScopeColumn& column) {
-        return is_added_system_column(table.name, column.name);
+        return std::ranges::count(state_.trace->hidden_system_columns,
+                                  fmt::format("{}.{}", table.name, column.name)) > 0;
       });
     }
     return make_single_table(

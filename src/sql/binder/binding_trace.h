@@ -3,7 +3,9 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "sql/catalog/schema.h"
@@ -37,8 +39,8 @@ struct BindingTrace {
     bool has_alias = false;
   };
 
-  // An input: outside views, system tables have only their columns of release 0.1.0.
-  bool hides_added_system_columns = false;
+  // An input: outside views, system tables lack these columns, each given as "table.column".
+  std::span<const std::string_view> hidden_system_columns;
   // An input: outside views, NULLIF of two time types has their common type, as in release 0.1.0.
   bool widens_null_if = false;
   // An input: upgrade_view_sql is testing the query, and need not test its views in advance.

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "sql/catalog/column_collation.h"
+#include "sql/catalog/postgres_catalog.h"
 
 namespace quorate::binder {
 namespace {
@@ -59,7 +60,21 @@ const ScopeColumn* find_slot_column(std::span<const ScopeColumn> columns, plan::
   return column == columns.end() ? nullptr : &*column;
 }
 
-Failure make_undefined_column_error(const ast::ColumnReference& reference) {
+// An empty qualifier matches any table.
+bool has_system_table(const Scope& scope, std::string_view qualifier) {
+  return std::ranges::any_of(scope.tables,
+                             [&](const ScopeTable& table) {
+                               return table.is_system_table &&
+                                      (qualifier.empty() || table.name == qualifier);
+                             }) ||
+         (scope.parent != nullptr && has_system_table(*scope.parent, qualifier));
+}
+
+Failure make_undefined_column_error(const Scope& scope, const ast::ColumnReference& reference) {
+  if (has_system_table(scope, reference.table) && is_missing_system_column(reference.column)) {
+    return make_error(ErrorCode::kFeatureNotSupported, R"(catalog column "{}" is not supported)",
+                      reference.column);
+  }
   constexpr std::array<std::string_view, 6> kSystemColumns{"ctid", "xmin", "xmax",
                                                            "cmin", "cmax", "tableoid"};
   if (std::ranges::count(kSystemColumns, reference.column) != 0) {
@@ -159,7 +174,7 @@ Result<const ScopeColumn*> resolve_column(const Scope& scope,
   const ScopeTable* table = find_whole_row(scope, reference);
   // The alias of a function without a record type also names its value.
   if (table != nullptr && table->is_scalar) return table->columns.data();
-  return make_undefined_column_error(reference);
+  return make_undefined_column_error(scope, reference);
 }
 
 const ScopeTable* find_whole_row(const Scope& scope, const ast::ColumnReference& reference) {

@@ -44,6 +44,7 @@ struct ScopeTable {
   std::span<const ColumnSchema> row_type;
   // Set for a user's table or view, whose rows have a composite type.
   ObjectId relation_id = 0;
+  bool is_system_table = false;
   bool requires_qualifier = false;
   // On the nullable side of an outer join.
   bool is_nullable = false;

@@ -12,7 +12,7 @@
 namespace quorate {
 namespace {
 
-// The columns that the system tables of release 0.1.0 have gained since.
+// The columns that the system tables of release 0.1.0 have gained since, the latest last.
 constexpr auto kAddedColumns =
     std::to_array<std::string_view>({"columns.numeric_precision_radix",
                                      "constraint_column_usage.constraint_catalog",
@@ -48,7 +48,14 @@ constexpr auto kAddedColumns =
                                      "pg_roles.rolconfig",
                                      "pg_statistic_ext.stxowner",
                                      "pg_trigger.tgfoid",
-                                     "pg_type.typstorage"});
+                                     "pg_type.typstorage",
+                                     "pg_class.relallvisible",
+                                     "pg_constraint.connoinherit",
+                                     "pg_settings.source",
+                                     "pg_settings.boot_val",
+                                     "pg_type.typdefaultbin"});
+// How many of them catalog version 4 never had.
+constexpr std::size_t kVersion5ColumnCount = 5;
 
 Result<std::vector<ResultColumn>> bind_columns(StatementContext& context, std::string_view sql,
                                                const ViewSchema& view, BindingTrace& trace) {
@@ -84,7 +91,13 @@ std::string upgrade_view_sql(StatementContext& context, const ViewSchema& view) 
   BindingTrace trace{.is_upgrade_test = true};
   Result<std::vector<ResultColumn>> columns = bind_columns(context, sql, view, trace);
   if (!columns || columns->size() != view.columns.size()) {
-    trace = {.hides_added_system_columns = true, .widens_null_if = true, .is_upgrade_test = true};
+    trace = {.hidden_system_columns = std::span(kAddedColumns).last(kVersion5ColumnCount),
+             .is_upgrade_test = true};
+    columns = bind_columns(context, sql, view, trace);
+    if (columns && has_stored_types(*columns, view))
+      return replace_column_references(sql, trace.column_references);
+    trace = {
+        .hidden_system_columns = kAddedColumns, .widens_null_if = true, .is_upgrade_test = true};
     columns = bind_columns(context, sql, view, trace);
     if (!columns || columns->size() != view.columns.size()) return sql;
     sql = replace_column_references(sql, trace.column_references);
@@ -100,10 +113,6 @@ std::string upgrade_view_sql(StatementContext& context, const ViewSchema& view) 
 bool may_read_system_table(const ViewSchema& view) {
   const std::string sql = absl::AsciiStrToLower(view.sql);
   return absl::StrContains(sql, "pg_") || absl::StrContains(sql, "information_schema");
-}
-
-bool is_added_system_column(std::string_view table_name, std::string_view column_name) {
-  return std::ranges::count(kAddedColumns, fmt::format("{}.{}", table_name, column_name)) > 0;
 }
 
 }  // namespace quorate

@@ -13,8 +13,4 @@ namespace quorate {
 
 [[nodiscard]] bool may_read_system_table(const ViewSchema& view);
 
-// Returns whether release 0.1.0 had the system table without the column.
-[[nodiscard]] bool is_added_system_column(std::string_view table_name,
-                                          std::string_view column_name);
-
 }  // namespace quorate

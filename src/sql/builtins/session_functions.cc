@@ -178,8 +178,14 @@ Result<std::vector<std::vector<Value>>> list_settings(StatementContext& context)
   const Settings& settings = static_cast<SessionContext&>(context).settings;
   std::vector<std::vector<Value>> rows;
   for (const SettingDefinition& definition : get_setting_definitions()) {
-    rows.push_back(
-        {make_text(definition.name), make_text(TRY(settings.get_setting(definition.name)).value)});
+    const std::string value(TRY(settings.get_setting(definition.name)).value);
+    // The other settings have no fixed default.
+    const bool has_default =
+        definition.parse != nullptr && definition.kind != SettingKind::kTransactionMode;
+    const std::string_view default_value = has_default ? definition.default_value : value;
+    rows.push_back({make_text(definition.name), make_text(value),
+                    make_text(value == default_value ? "default" : "session"),
+                    make_text(default_value)});
   }
   return rows;
 }
@@ -266,7 +272,9 @@ void add_session_objects(SystemObjects& objects) {
                      .namespace_name = std::string(kSystemNamespace),
                      .name = "pg_settings",
                      .columns = {{.name = "name", .type = {kText}},
-                                 {.name = "setting", .type = {kText}, .id = 1}},
+                                 {.name = "setting", .type = {kText}, .id = 1},
+                                 {.name = "source", .type = {kText}, .id = 2},
+                                 {.name = "boot_val", .type = {kText}, .id = 3}},
                      .generate_rows = list_settings});
   add_restore_script_table(objects);
 }

@@ -7,18 +7,11 @@
 
 #include "base/overloaded.h"
 #include "runtime/time_slice.h"
+#include "sql/catalog/postgres_catalog.h"
 #include "types/enum_type.h"
 
 namespace quorate {
 namespace {
-
-// Recognizes only the system views that applications commonly read.
-bool is_postgres_system_view(std::string_view namespace_name, std::string_view name) {
-  if (namespace_name == "information_schema") return true;
-  return (namespace_name.empty() || namespace_name == kSystemNamespace) &&
-         (name.starts_with("pg_stat") || name.starts_with("pg_timezone_") || name == "pg_proc" ||
-          name == "pg_sequences" || name == "pg_user");
-}
 
 template <typename Key, typename Mapped>
 void update_map(PersistentMap<Key, Mapped>& map, std::type_identity_t<Key> key,
@@ -286,7 +279,7 @@ Result<Relation> Catalog::resolve_relation(std::string_view namespace_name, std:
   if (const std::optional<Relation> relation = find_relation(namespace_name, name, search_path)) {
     return *relation;
   }
-  if (is_postgres_system_view(namespace_name, name)) {
+  if (is_missing_system_table(namespace_name, name)) {
     return make_error(ErrorCode::kFeatureNotSupported, R"(system view "{}" is not supported)",
                       name);
   }

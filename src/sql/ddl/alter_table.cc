@@ -160,6 +160,11 @@ class TableAlteration {
     return drop_unused_relation(editor_, (*sequence)->id);
   }
 
+  Result<void> operator()(const ast::SetColumnHint& action) {
+    TRY(resolve_column(table_, action.column));
+    return {};
+  }
+
   Result<void> operator()(const ast::RenameColumn& action) {
     const std::uint16_t column_index = TRY(resolve_column(table_, action.old_name));
     TRY(check_column_name(table_, action.new_name));

@@ -272,6 +272,79 @@ Result<ast::TableAction> convert_added_constraint(Constraint constraint) {
   return ast::AddIndexConstraint{.name = index.name, .kind = index.kind, .index_name = index_name};
 }
 
+// pg_dump 17 and 18 can write pg_attver for each column.
+Result<void> check_column_options(const List& options) {
+  for (const DefElem* option : get_elements<DefElem>(&options)) {
+    const std::string_view name = option->defname;
+    if (name == "n_distinct" || name == "n_distinct_inherited" || name == "pg_attver") continue;
+    return make_unsupported_error(fmt::format(R"(column option "{}")", name), option->location);
+  }
+  return {};
+}
+
+std::string_view get_unsupported_action_name(AlterTableType type) {
+  switch (type) {
+    case AT_EnableRowSecurity:
+    case AT_DisableRowSecurity:
+    case AT_ForceRowSecurity:
+    case AT_NoForceRowSecurity:
+      return "ROW LEVEL SECURITY";
+    case AT_ReplicaIdentity:
+      return "REPLICA IDENTITY";
+    case AT_AttachPartition:
+      return "ATTACH PARTITION";
+    case AT_DetachPartition:
+    case AT_DetachPartitionFinalize:
+      return "DETACH PARTITION";
+    case AT_EnableTrig:
+    case AT_EnableAlwaysTrig:
+    case AT_EnableReplicaTrig:
+    case AT_EnableTrigAll:
+    case AT_EnableTrigUser:
+      return "ENABLE TRIGGER";
+    case AT_DisableTrig:
+    case AT_DisableTrigAll:
+    case AT_DisableTrigUser:
+      return "DISABLE TRIGGER";
+    case AT_EnableRule:
+    case AT_EnableAlwaysRule:
+    case AT_EnableReplicaRule:
+      return "ENABLE RULE";
+    case AT_DisableRule:
+      return "DISABLE RULE";
+    case AT_AddInherit:
+    case AT_DropInherit:
+      return "INHERIT";
+    case AT_AddOf:
+    case AT_DropOf:
+      return "OF";
+    case AT_ClusterOn:
+    case AT_DropCluster:
+      return "CLUSTER";
+    case AT_SetLogged:
+      return "SET LOGGED";
+    case AT_SetUnLogged:
+      return "SET UNLOGGED";
+    case AT_SetTableSpace:
+      return "SET TABLESPACE";
+    case AT_SetAccessMethod:
+      return "SET ACCESS METHOD";
+    case AT_AlterConstraint:
+      return "ALTER CONSTRAINT";
+    case AT_DropExpression:
+      return "DROP EXPRESSION";
+    case AT_DropOids:
+      return "SET WITHOUT OIDS";
+    case AT_ChangeOwner:
+      return "OWNER TO beside another action";
+    case AT_SetRelOptions:
+    case AT_ResetRelOptions:
+      return "SET or RESET of a storage parameter";
+    default:
+      return "OPTIONS";
+  }
+}
+
 Result<ast::TableAction> convert_table_action(const AlterTableCmd& command) {
   const std::string name = copy_string(command.name);
   const bool cascades = command.behavior == DROP_CASCADE;
@@ -308,8 +381,17 @@ Result<ast::TableAction> convert_table_action(const AlterTableCmd& command) {
                                 TRY(convert_optional_expression(column.raw_default)),
                                 has_c_collation};
     }
+    case AT_SetOptions:
+    case AT_ResetOptions:
+      TRY(check_column_options(cast_node<List>(command.def)));
+      return ast::SetColumnHint{name};
+    case AT_SetStatistics:
+    case AT_SetStorage:
+    case AT_SetCompression:
+      return ast::SetColumnHint{name};
     default:
-      return make_unsupported_error("this form of ALTER TABLE");
+      return make_unsupported_error(
+          fmt::format("ALTER TABLE ... {}", get_unsupported_action_name(command.subtype)));
   }
 }
 

@@ -28,9 +28,11 @@ Result<ast::FromItem> convert_join(const JoinExpr& node, int depth) {
   return ast::FromItem{std::move(join), convert_alias(node.alias)};
 }
 
-bool is_keywords_call(const ast::Expression& expression) {
+// Returns whether expression calls a function that is a system view here.
+bool is_view_call(const ast::Expression& expression) {
   const auto* call = std::get_if<ast::FunctionCall>(&expression.node);
-  return call != nullptr && expression.operands.empty() && call->name.name == kKeywordsViewName &&
+  return call != nullptr && expression.operands.empty() &&
+         (call->name.name == kKeywordsViewName || call->name.name == "pg_available_extensions") &&
          (call->name.schema.empty() || call->name.schema == "pg_catalog");
 }
 
@@ -44,9 +46,11 @@ Result<ast::FromItem> convert_table_function(const RangeFunction& node, int dept
     }
     function.calls.push_back(TRY(convert_expression(parts[0], depth)));
   }
-  if (function.calls.size() == 1 && !node.ordinality && is_keywords_call(function.calls.front())) {
-    return ast::FromItem{ast::QualifiedName{"pg_catalog", std::string(kKeywordsViewName)},
-                         convert_alias(node.alias)};
+  if (function.calls.size() == 1 && !node.ordinality && is_view_call(function.calls.front())) {
+    return ast::FromItem{
+        ast::QualifiedName{"pg_catalog",
+                           std::get<ast::FunctionCall>(function.calls.front().node).name.name},
+        convert_alias(node.alias)};
   }
   return ast::FromItem{std::move(function), convert_alias(node.alias)};
 }

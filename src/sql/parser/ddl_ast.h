@@ -243,10 +243,15 @@ struct RenameConstraint {
   std::string new_name;
 };
 
-using TableAction =
-    std::variant<AddColumn, DropColumn, ConstraintDefinition, AddIndexConstraint, DropConstraint,
-                 ValidateConstraint, SetColumnDefault, SetColumnNotNull, SetColumnType,
-                 SetColumnIdentity, DropColumnIdentity, RenameColumn, RenameConstraint>;
+// An option for PostgreSQL's statistics or storage, which has no effect here.
+struct SetColumnHint {
+  std::string column;
+};
+
+using TableAction = std::variant<AddColumn, DropColumn, ConstraintDefinition, AddIndexConstraint,
+                                 DropConstraint, ValidateConstraint, SetColumnDefault,
+                                 SetColumnNotNull, SetColumnType, SetColumnIdentity,
+                                 DropColumnIdentity, RenameColumn, RenameConstraint, SetColumnHint>;
 
 struct AlterTable {
   QualifiedName table;

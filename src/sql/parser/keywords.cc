@@ -223,14 +223,19 @@ bool ends_with_first_group(std::string_view expression) {
 }
 
 std::string get_command_name(std::string_view statement) {
+  // The keywords that never end the name of a command.
+  constexpr std::array kPrefixTokens = {
+      PG_QUERY__TOKEN__ACCESS,   PG_QUERY__TOKEN__ALTER,      PG_QUERY__TOKEN__CONSTRAINT,
+      PG_QUERY__TOKEN__CREATE,   PG_QUERY__TOKEN__DATA_P,     PG_QUERY__TOKEN__DEFAULT,
+      PG_QUERY__TOKEN__DROP,     PG_QUERY__TOKEN__EVENT,      PG_QUERY__TOKEN__FOREIGN,
+      PG_QUERY__TOKEN__IMPORT_P, PG_QUERY__TOKEN__LARGE_P,    PG_QUERY__TOKEN__MATERIALIZED,
+      PG_QUERY__TOKEN__OR,       PG_QUERY__TOKEN__PROCEDURAL, PG_QUERY__TOKEN__REFRESH,
+      PG_QUERY__TOKEN__REPLACE,  PG_QUERY__TOKEN__SEARCH,     PG_QUERY__TOKEN__SECURITY,
+      PG_QUERY__TOKEN__SET,      PG_QUERY__TOKEN__TEXT_P,     PG_QUERY__TOKEN__TRUSTED};
   std::string name;
   for (const Token& token : scan_tokens(statement)) {
     name.append(name.empty() ? "" : " ").append(token.text);
-    if (token.kind != PG_QUERY__TOKEN__CREATE && token.kind != PG_QUERY__TOKEN__ALTER &&
-        token.kind != PG_QUERY__TOKEN__DROP && token.kind != PG_QUERY__TOKEN__SET &&
-        token.kind != PG_QUERY__TOKEN__OR && token.kind != PG_QUERY__TOKEN__REPLACE) {
-      break;
-    }
+    if (std::ranges::count(kPrefixTokens, token.kind) == 0) break;
   }
   return absl::AsciiStrToUpper(name);
 }

@@ -269,6 +269,7 @@ constexpr std::string_view kEmpty;
 constexpr std::string_view kHeap = "heap";
 constexpr std::string_view kHex = "hex";
 constexpr std::string_view kNoRole = "none";
+constexpr std::string_view kNoTimeout = "0";
 constexpr std::string_view kScram = "scram-sha-256";
 
 Result<std::string> accept_encoding(std::string_view text, SettingValues& /*values*/) {
@@ -335,6 +336,8 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"transaction_deferrable", "", store_boolean<&Values::is_deferrable>, kTransactionMode},
     {"transaction_isolation", "", store_isolation<&Values::isolation>, kTransactionMode},
     {"transaction_read_only", "", store_boolean<&Values::is_read_only>, kTransactionMode},
+    // pg_dump sets it from version 17 on.
+    {"transaction_timeout", kNoTimeout, accept_only<kNoTimeout>},
     {"work_mem", "64MB", store_memory_size<&Values::work_memory_bytes>},
     {"xmloption", kContent, accept_only<kContent>},
 });

@@ -261,6 +261,27 @@ Result<Value> evaluate_has_schema_privilege(StatementContext& context, Arguments
   return make_value(has_any);
 }
 
+// The arguments are a database and a list of privileges. Every role has only CONNECT.
+Result<Value> evaluate_has_database_privilege(StatementContext& context, Arguments arguments) {
+  if (arguments[0].get_string() != context.database_name) {
+    return make_error(ErrorCode::kInvalidCatalogName, R"(database "{}" does not exist)",
+                      arguments[0].get_string());
+  }
+  bool has_any = is_superuser(*context.catalog, context.role_id);
+  for (const std::string& name : TRY(split_identifiers(arguments[1].get_string(), ','))) {
+    if (name != "connect" && name != "create" && name != "temp" && name != "temporary")
+      return make_unknown_privilege_error(name);
+    has_any |= name == "connect";
+  }
+  return make_value(has_any);
+}
+
+// There is no role membership, so the kind of access in the second argument makes no difference.
+Result<Value> evaluate_has_role(StatementContext& context, Arguments arguments) {
+  return make_value(TRY(resolve_role_id(context, arguments[0].get_string())) == context.role_id ||
+                    is_superuser(*context.catalog, context.role_id));
+}
+
 Result<Value> evaluate_acldefault(StatementContext& context, Arguments arguments) {
   const Value owner = TRY(evaluate_get_userbyid(context, arguments.last(1)));
   return make_value(TRY(format_default_access_list(arguments[0].get_string(), owner.get_string())));
@@ -314,6 +335,9 @@ void add_catalog_functions(SystemObjects& objects) {
                 kBool, evaluate_has_table_privilege);
   add_overloads(objects, "has_schema_privilege", {{kText, kText}, {kName, kText, kText}}, kBool,
                 evaluate_has_schema_privilege);
+  add_overloads(objects, "has_database_privilege", {{kText, kText}}, kBool,
+                evaluate_has_database_privilege);
+  add_overloads(objects, "pg_has_role", {{kName, kText}}, kBool, evaluate_has_role);
   add_overloads(objects, "acldefault", {{kChar, kOid}}, kTextArray, evaluate_acldefault);
   add_overloads(objects, "pg_get_expr", {{kText, kOid}, {kText, kOid, kBool}}, kText,
                 evaluate_get_expr);

@@ -162,6 +162,15 @@ void add_pg_namespace(SystemObjects& objects) {
                                      {"nspacl", kTextArray, format_namespace_access}});
 }
 
+constexpr NamedObject kDefaultTablespace{1663, "pg_default"};
+
+void add_pg_tablespace(SystemObjects& objects) {
+  add_virtual_table<NamedObject>(
+      objects, {1213, "pg_tablespace"},
+      [](const StatementContext& /*context*/) { return std::vector{kDefaultTablespace}; },
+      {{"oid", kOid, &NamedObject::id}, {"spcname", kName, &NamedObject::name}});
+}
+
 std::vector<NamedObject> list_databases(const StatementContext& context) {
   return {{kDatabaseId, context.database_name}};
 }
@@ -178,7 +187,7 @@ void add_pg_database(SystemObjects& objects) {
                                   {"datconnlimit", kInt4, -1},
                                   {"datfrozenxid", kXid8, 0},
                                   {"datminmxid", kXid8, 0},
-                                  {"dattablespace", kOid, 0},
+                                  {"dattablespace", kOid, kDefaultTablespace.id},
                                   {"datcollate", kText, "C"},
                                   {"datctype", kText,
                                    [](const StatementContext& context) {
@@ -230,6 +239,21 @@ std::vector<TextFunctionEntry> list_text_functions(const StatementContext& /*con
           {2971, "text", kBool, "booltext"}};
 }
 
+// Adds a function that describes the row of pg_proc with a given OID.
+void add_function_property(SystemObjects& objects, std::string name, TypeId result_type,
+                           Value (*describe)(const TextFunctionEntry&)) {
+  objects.add_function({.name = std::move(name),
+                        .argument_types = {{kOid}},
+                        .result_type = {result_type},
+                        .evaluate = [describe](StatementContext& context,
+                                               std::span<const Value> arguments) -> Result<Value> {
+                          const auto entry =
+                              find_entry(list_text_functions(context),
+                                         static_cast<ObjectId>(arguments[0].get_integer()));
+                          return entry ? describe(*entry) : Value();
+                        }});
+}
+
 void add_pg_proc(SystemObjects& objects) {
   using Item = TextFunctionEntry;
   constexpr ObjectId kInternalLanguageId = 12;
@@ -247,6 +271,13 @@ void add_pg_proc(SystemObjects& objects) {
         [](const Item& item) { return std::vector{get_oid(item.argument_type)}; }},
        {"prosrc", kText, &Item::symbol_name},
        {"proacl", kTextArray, kNull}});
+  add_function_property(objects, "pg_function_is_visible", kBool,
+                        [](const Item& /*item*/) { return make_value(true); });
+  add_function_property(objects, "pg_get_function_result", kText,
+                        [](const Item& /*item*/) { return make_value(format_type({kText})); });
+  add_function_property(objects, "pg_get_function_arguments", kText, [](const Item& item) {
+    return make_value(format_type({item.argument_type}));
+  });
 }
 
 // A built-in cast to text.
@@ -376,6 +407,7 @@ void add_database_tables(SystemObjects& objects) {
   add_pg_type(objects);
   add_pg_enum(objects);
   add_pg_namespace(objects);
+  add_pg_tablespace(objects);
   add_pg_database(objects);
   add_pg_am(objects);
   add_pg_collation(objects);

@@ -64,7 +64,6 @@ constexpr auto kEmptyTables = std::to_array<EmptyTable>({
      "oid subdbid subname:name subowner subbinary:bool substream:bool subtwophasestate:char "
      "subdisableonerr:bool subconninfo:text subslotname:name subsynccommit:text "
      "subpublications:text[]"},
-    {1213, "pg_tablespace", "oid spcname:name"},
     {3576, "pg_transform", "oid trftype trflang trffromsql trftosql"},
     {2620, "pg_trigger",
      "oid tgrelid tgparentid tgname:name tgfoid:regproc tgenabled:char tgisinternal:bool"},

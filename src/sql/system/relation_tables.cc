@@ -56,6 +56,7 @@ void add_pg_class(SystemObjects& objects) {
        {"reltablespace", kOid, 0},
        {"relpages", kInt4, kNull},
        {"reltuples", kFloat4, kNull},
+       {"relallvisible", kInt4, 0},
        {"reltoastrelid", kOid, 0},
        {"relhasindex", kBool,
         [](const Item& item) {
@@ -301,6 +302,7 @@ void add_pg_constraint(SystemObjects& objects) {
        {"confmatchtype", kChar, [](const Item& item) { return item.foreign_key ? 's' : ' '; }},
        {"conislocal", kBool, true},
        {"coninhcount", kInt4, 0},
+       {"connoinherit", kBool, [](const Item& item) { return item.check == nullptr; }},
        {"conkey", kInt2Array,
         [](const Item& item) {
           return make_optional_if(!item.columns.empty(), get_attribute_numbers(item.columns));

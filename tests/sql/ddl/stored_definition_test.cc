@@ -44,6 +44,20 @@ TEST_F(StoredDefinitionTest, IndexOnTypeNamesFollowsARename) {
               has_responses("INSERT 0 1"));
 }
 
+TEST_F(StoredDefinitionTest, ReleasedViewIgnoresNewSystemColumns) {
+  session_.run_statements(
+      "CREATE VIEW settings AS SELECT name, setting, amhandler FROM pg_settings, pg_am");
+  const auto store_wildcard = [](Transaction& transaction) -> Result<void> {
+    auto view = std::get<ViewSchema>(*TRY(read_catalog_objects(transaction)).rbegin()->second);
+    view.sql = "SELECT s.*, amhandler FROM pg_settings s, pg_am";
+    return store_unchecked_object(transaction, view);
+  };
+  ASSERT_TRUE(writer_.create_runner()->run_one_shot({}, store_wildcard));
+
+  EXPECT_THAT(session_.select_rows("SELECT * FROM settings WHERE name = 'jit' LIMIT 1"),
+              has_responses("jit|off|-"));
+}
+
 TEST_F(StoredDefinitionTest, ReleasedViewFollowsARenamedType) {
   session_.run_statements(
       "CREATE TYPE stage AS ENUM (); CREATE VIEW kinds AS SELECT NULL::regtype[] AS types");

@@ -20,6 +20,8 @@ GRANT SELECT ON crate TO PUBLIC;
 SELECT has_table_privilege('public', 'crate', 'select'),
   has_table_privilege('public', 'crate', 'select with grant option, trigger');
 SELECT pg_table_is_visible(987654321), pg_type_is_visible(987654321);
+SELECT pg_function_is_visible(id), pg_get_function_result(id), pg_get_function_arguments(id)
+  FROM unnest('{401,870,946,987654321}'::oid[]) AS id ORDER BY id;
 SELECT pg_collation_is_visible(987654321), pg_collation_is_visible(100), pg_collation_is_visible(950);
 SELECT pg_get_indexdef(987654321), pg_get_constraintdef(987654321), pg_get_viewdef(987654321);
 SELECT pg_get_indexdef('crate_pkey'::regclass, -1, true), pg_get_indexdef('crate'::regclass);

@@ -152,3 +152,9 @@ INSERT INTO passes VALUES (2, 1);
 
 -- errors
 ALTER TABLE passes ALTER a TYPE bigint USING b, ALTER b TYPE bigint USING a;
+
+CREATE TABLE hinted (note text);
+ALTER TABLE hinted ALTER note SET STATISTICS 500, ALTER note SET STORAGE EXTERNAL, ALTER note SET (n_distinct = 5), ALTER note RESET (n_distinct);
+
+-- errors
+ALTER TABLE hinted ALTER missing SET STATISTICS 500;
