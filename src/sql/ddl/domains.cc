@@ -160,6 +160,16 @@ class DomainAlteration {
   TypeSchema& domain_;
 };
 
+// A literal of a composite type is checked whenever it is bound, so one that violates a new
+// constraint would make its table unusable.
+Result<void> check_stored_literals(StatementContext& context, TableSchema table) {
+  for (const std::string* sql : list_row_expressions(table)) {
+    if (!sql->empty())
+      TRY(bind_stored_expression(*sql, context, &table, {}, "a stored expression"));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<void> create_domain(CatalogEditor& editor, const ast::CreateDomain& statement) {
@@ -183,7 +193,20 @@ Result<void> create_domain(CatalogEditor& editor, const ast::CreateDomain& state
 Result<void> alter_domain(CatalogEditor& editor, const ast::AlterDomain& statement) {
   TypeSchema domain = *TRY(resolve_visible_type(editor, statement.name, /*requires_domain=*/true));
   TRY(std::visit(DomainAlteration(editor, domain), statement.action));
-  return editor.put_object(std::move(domain));
+  TRY(editor.put_object(domain));
+  const Catalog& catalog = editor.get_catalog();
+  if (list_containing_types(catalog, domain).size() == 1 ||
+      std::holds_alternative<ast::DropConstraint>(statement.action))
+    return {};
+  for (const TableSchema* table : catalog.list_objects<TableSchema>()) {
+    TRY(check_stored_literals(editor.get_context(), *table));
+  }
+  for (const TypeSchema* type : catalog.list_objects<TypeSchema>()) {
+    TableSchema table = type->make_value_table();
+    table.checks = type->checks;
+    TRY(check_stored_literals(editor.get_context(), std::move(table)));
+  }
+  return {};
 }
 
 }  // namespace quorate

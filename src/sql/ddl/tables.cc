@@ -65,6 +65,16 @@ Result<void> add_defaults(CatalogEditor& editor, TableSchema table,
   return has_expression ? editor.put_object(std::move(table)) : Result<void>();
 }
 
+// An outer join gives a domain a NULL that it has not checked, and that a restore would reject.
+Result<void> check_null_domain_values(StatementContext& context, const TableSchema& table,
+                                      std::span<const Value> row) {
+  for (std::size_t index = 0; index < table.columns.size(); ++index) {
+    if (const Type type = table.columns[index].type; type.is_domain() && row[index].is_null())
+      TRY(context.evaluation.object_names->check_domain(type.domain, row[index]));
+  }
+  return {};
+}
+
 Result<std::uint64_t> insert_query_result(StatementContext& context, const TableSchema& table,
                                           std::shared_ptr<const Plan> plan,
                                           std::span<const Value> parameters) {
@@ -77,6 +87,7 @@ Result<std::uint64_t> insert_query_result(StatementContext& context, const Table
   const absl::Cleanup close_execution = [&] { execution.close(); };
   TRY(execution.open(context, parameters));
   while (TRY(execution.advance())) {
+    TRY(check_null_domain_values(context, table, execution.get_row()));
     TRY(writer.insert_row(context, execution.get_row()));
   }
   return execution.get_row_count();

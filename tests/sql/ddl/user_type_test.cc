@@ -33,6 +33,31 @@ TEST_F(UserTypeTest, OpenViolationLosesToANewDomainConstraint) {
   EXPECT_THAT(peer_.execute_query(kInsertViolation), has_responses("ERROR 23514"));
 }
 
+TEST_F(UserTypeTest, CreateTableAsChecksTheNullOfAnOuterJoin) {
+  session_.run_statements("ALTER DOMAIN amount SET NOT NULL");
+
+  EXPECT_THAT(
+      session_.execute_query(
+          "CREATE TABLE copies AS SELECT b.fee FROM fees a LEFT JOIN fees b ON a.id < b.id"),
+      has_responses("ERROR 23502"));
+}
+
+TEST_F(UserTypeTest, NewDomainConstraintChecksStoredLiterals) {
+  session_.run_statements("CREATE TYPE price AS (net amount)");
+  for (const std::string_view definition :
+       {"CREATE INDEX ON fees ((id + ('(0)'::price).net))",
+        "ALTER TABLE fees ADD price price CHECK (price <> '(0)'::price)",
+        "CREATE DOMAIN offer AS price CHECK (VALUE <> '(0)'::price)"}) {
+    session_.run_statements(
+        fmt::format("BEGIN; {}; ALTER DOMAIN amount ADD CHECK (VALUE < 9) NOT VALID", definition));
+
+    EXPECT_THAT(session_.execute_query(fmt::format("{} NOT VALID", kAddCheck)),
+                has_responses("ERROR 23514"))
+        << definition;
+    session_.run_statements("ROLLBACK");
+  }
+}
+
 TEST_F(UserTypeTest, RecursiveDomainConstraintFails) {
   session_.run_statements("ALTER DOMAIN amount ADD CHECK (VALUE::fee > 0) NOT VALID");
 
