@@ -41,6 +41,10 @@ int main(int argument_count, char** arguments) {
     std::perror("quorate: cannot open /dev/null");
     return EXIT_FAILURE;
   }
+  // libpq would apply these, and a writer would then refuse the command's connections.
+  for (const char* name : {"PGCLIENTENCODING", "PGDATESTYLE", "PGCHANNELBINDING"}) {
+    unsetenv(name);  // NOLINT(concurrency-mt-unsafe): no other thread exists yet.
+  }
   // A node ends with quick_exit, which would skip the profile.
   if (write_profile != nullptr) std::at_quick_exit([] { write_profile(); });
   CLI::App application("Quorate, a multi-writer SQL database that speaks the PostgreSQL protocol",
