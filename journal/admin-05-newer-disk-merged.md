@@ -22,7 +22,9 @@ conflict in any: a check per log would still copy a log that only the other hist
 serves no entries or pages before such a comparison.
 
 The first version kept 256 epochs, which a writer that restarts in a loop passes in minutes. Histories are now
-compared by binary search, so the bound is only the size of a WAL record.
+compared by binary search, so the bound is only the size of a WAL record. A disk that ends before the retained epochs
+conflicts. It does not halt the other nodes, as a proven conflict does: it may be an intact disk that was down
+while a writer restarted in a loop.
 
 Two ids are equal with probability 1 in 65,534, and a disk passes only if that happens in every log that both
 histories have continued. More bits would leave an epoch too few sequences. The membership of a disk that
@@ -37,5 +39,4 @@ bytes instead of about 3. The effect on throughput is unmeasured.
 ## Test
 
 `RestartedHistoryTest.ColdStartChangesNoIntactDisk` and `ForeignDiskTest`. The simulator found no false
-conflict in 4,000 seeds. `LogHistoryTest.EpochWithTwoIdsConflictsAfterManyEpochs` and
-`EpochWithAnyTwoRandomNumbersConflicts` are expected failures for what remains.
+conflict in 4,000 seeds. `LogHistoryTest` covers the limits.

@@ -38,7 +38,7 @@ const CommitLog* find_confirmed_log(const StorageNode& node, Slot slot) {
 
 HistoryMatch match_history(const CommitLog& log, const EntryHeader& entry) {
   const LogHistory& history = log.get_history();
-  if (history.conflicts_with(make_entry_history(entry.position, entry.low_water_mark))) {
+  if (history.contradicts(make_entry_history(entry.position, entry.low_water_mark))) {
     return HistoryMatch::kOther;
   }
   const auto [epoch, index] = entry.position;

@@ -126,7 +126,7 @@ void LogFetcher::handle(FetchReply reply) {
       reply.entries.empty() ? 0 : reply.entries.back().header.position.index;
   if (reply.skipped_through && reply.skipped_through->position.index > initial_index) {
     const LogPosition received = consumer_.get_received(slot);
-    const bool has_other_epoch = reply.history.conflicts_with(consumer_.get_received_history(slot));
+    const bool has_other_epoch = reply.history.contradicts(consumer_.get_received_history(slot));
     if (has_other_epoch || !reply.skipped_through->position.can_extend(received)) {
       context_.get_history_guard().report_lost_entry(slot, received);
       return;

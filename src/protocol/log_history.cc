@@ -16,6 +16,14 @@ bool is_overlapping(const EpochRange& earlier, const EpochRange& later, LogIndex
   return later.first_index <= std::min(earlier.last_index, chosen_index);
 }
 
+// Returns whether `newer` has dropped every epoch of `older`. The size tells a full history, which
+// may since have erased unchosen epochs, from a result of get_suffix.
+bool has_forgotten_epochs(const LogHistory& newer, const LogHistory& older) {
+  return newer.epochs.size() > kMaxEpochCount / 2 && !older.epochs.empty() &&
+         older.epochs.back().epoch < newer.epochs.front().epoch &&
+         newer.epochs.front().first_index > 1;
+}
+
 }  // namespace
 
 EpochId get_epoch_id(AttemptSequence sequence) {
@@ -27,6 +35,11 @@ AttemptSequence make_first_sequence(std::uint64_t random_number) {
 }
 
 bool LogHistory::conflicts_with(const LogHistory& other) const {
+  return contradicts(other) || has_forgotten_epochs(*this, other) ||
+         has_forgotten_epochs(other, *this);
+}
+
+bool LogHistory::contradicts(const LogHistory& other) const {
   const LogIndex common_index = std::min(chosen_index, other.chosen_index);
   const auto& [shorter, longer] = std::ranges::minmax(epochs, other.epochs, {}, std::ranges::size);
   // Indexes ascend with epochs, so a range that overlaps any other overlaps a neighbor.

@@ -57,6 +57,9 @@ struct LogHistory {
 
   // Returns whether the two give an epoch different ids, or a chosen entry different epochs. That
   // is impossible within the fault limit.
+  [[nodiscard]] bool contradicts(const LogHistory& other) const;
+  // Also returns true if one ends before the epochs that the other retains, because nothing can
+  // then show that they are one history.
   [[nodiscard]] bool conflicts_with(const LogHistory& other) const;
 
   // Returns whether the log has that epoch, or has forgotten the epochs up to it.

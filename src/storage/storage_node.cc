@@ -388,6 +388,13 @@ void StorageNode::dispatch(NodeId sender, SyncRequest& request) {
   for (const Slot slot : logs_.find_conflicts(request.received)) {
     // A replica that is not active may itself be the one with another history.
     if (!last_positions.at(slot)) continue;
+    if (!find_log_history(slot)->contradicts(request.received[slot])) {
+      // E4: entries that are too old to compare prove no loss. Without a reply, their disk serves
+      // no page. A writer, which reports its time, has no disk and drops its cache when it skips
+      // them.
+      if (request.wall_time == 0) return;
+      continue;
+    }
     const EpochRange& lost = request.received[slot].epochs.back();
     context_.get_history_guard().report_lost_entry({sender, slot, {lost.epoch, lost.last_index}});
   }

@@ -35,14 +35,17 @@ TEST(LogHistoryTest, EpochWithTwoIdsConflicts) {
   EXPECT_TRUE(make_history({1, 1}, 2, 7).conflicts_with(make_history({1}, 0, 8)));
 }
 
-// An expected failure: the comparison covers the last 16,384 epochs.
 TEST(LogHistoryTest, EpochWithTwoIdsConflictsAfterManyEpochs) {
   LogHistory history = make_history({1}, 1, 7);
   for (Epoch epoch = 2; epoch <= 16'385; ++epoch) {
     history.append_entry({.position = {epoch, epoch}, .low_water_mark = make_first_sequence(7)});
   }
-  const bool has_conflict = history.conflicts_with(make_history({1}, 1, 8));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_conflict), "has_conflict");
+  const LogHistory old_history = make_history({1}, 1, 8);
+  EXPECT_TRUE(history.conflicts_with(old_history));
+  EXPECT_TRUE(old_history.conflicts_with(history));
+  EXPECT_FALSE(history.contradicts(old_history));
+  EXPECT_FALSE(history.conflicts_with(LogHistory()));
+  EXPECT_FALSE(history.conflicts_with(history.get_suffix(1)));
 }
 
 // An expected failure: there are 65,534 epoch ids.
