@@ -26,8 +26,10 @@ compared by binary search, so the bound is only the size of a WAL record. A disk
 conflicts. It does not halt the other nodes, as a proven conflict does: it may be an intact disk that was down
 while a writer restarted in a loop.
 
-Two ids are equal with probability 1 in 65,534, and a disk passes only if that happens in every log that both
-histories have continued. More bits would leave an epoch too few sequences. The membership of a disk that
+The first ids had 16 bits, because more would leave an epoch too few sequences, so two were equal in 1 of 65,534 cases.
+A low-water mark now has 48 further bits. LEB128 does not depend on an integer's width, so the records of earlier releases decode
+unchanged. Rejected were a new header field, which needs a second version of every stored record, and sequences
+of 128 bits, which enlarge every vote. The membership of a disk that
 shares no log with its peer is not recognized.
 
 ## Cost

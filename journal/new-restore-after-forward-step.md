@@ -19,7 +19,8 @@ The same delay applies to the statement timestamp, so no statement starts for 30
 has noticed a step.
 
 Not covered, besides the limits of B8: a statement or pipeline that is running at the step and then reads the clock.
-`clock_timestamp()` would have to suspend its fiber inside the evaluator, which was not tried.
+`clock_timestamp()` would have to suspend its fiber inside the evaluator, which was not tried. A restore to such a time
+is reported instead, from the steps that the writers log (B11).
 
 ## Cost
 

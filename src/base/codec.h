@@ -3,6 +3,7 @@
 // The binary encoding of messages and stored records, derived from their type definitions:
 //
 //   integer, enum, bool    LEB128 (signed integers are zigzag-encoded first)
+//   WideInteger            LEB128
 //   string, string_view    size, bytes
 //   vector                 size, elements
 //   array, aggregate       elements or fields in declaration order
@@ -37,6 +38,13 @@ concept ByteString = std::same_as<T, std::string> || std::same_as<T, std::string
 
 inline constexpr std::size_t kMaxIntegerBytes = 10;
 
+// An unsigned integer of 128 bits. It can replace a stored one of 64 bits, whose encoding it
+// extends.
+struct WideInteger {
+  std::uint64_t low = 0;
+  std::uint64_t high = 0;
+};
+
 // Writes consecutive values. It collects small ones in a buffer, because every append to a string
 // checks and updates its size.
 class Encoder {
@@ -56,6 +64,8 @@ class Encoder {
       write_integer(value < 0 ? ~shifted : shifted);
     } else if constexpr (std::unsigned_integral<T>) {
       write_integer(value);
+    } else if constexpr (std::derived_from<T, WideInteger>) {
+      write_wide_integer(value);
     } else if constexpr (ByteString<T>) {
       write_integer(value.size());
       write_bytes(value);
@@ -84,6 +94,16 @@ class Encoder {
     }
     *end++ = static_cast<char>(number);
     size_ = end - buffer_.data();
+  }
+
+  void write_wide_integer(const WideInteger& number) {
+    auto [low, high] = number;
+    for (; high != 0; high >>= 7U) {
+      const auto byte = static_cast<char>(low | 0x80U);
+      write_bytes({&byte, 1});
+      low = (low >> 7U) | (high << 57U);
+    }
+    write_integer(low);
   }
 
   void write_bytes(std::string_view bytes) {
@@ -130,6 +150,8 @@ class Decoder {
       return is_valid;
     } else if constexpr (std::integral<T>) {
       return read_integer(value);
+    } else if constexpr (std::derived_from<T, WideInteger>) {
+      return read_wide_integer(value);
     } else if constexpr (ByteString<T>) {
       std::size_t size = 0;
       if (!read_size(size)) return false;
@@ -178,6 +200,19 @@ class Decoder {
       value = static_cast<T>(number);
       return number <= std::numeric_limits<T>::max();
     }
+  }
+
+  bool read_wide_integer(WideInteger& value) {
+    value = {};
+    for (unsigned shift = 0; shift < 128 && !input_.empty(); shift += 7) {
+      const auto byte = static_cast<std::uint8_t>(input_.front());
+      input_.remove_prefix(1);
+      const std::uint64_t bits = byte & 0x7FU;
+      if (shift < 64) value.low |= bits << shift;
+      if (shift > 57) value.high |= shift < 64 ? bits >> (64 - shift) : bits << (shift - 64);
+      if (byte < 0x80) return true;
+    }
+    return false;
   }
 
   // Every element takes at least one byte, which bounds allocation by the input size.

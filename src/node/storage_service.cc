@@ -3,6 +3,7 @@
 #include "node/backup_source.h"
 #include "node/node_process.h"
 #include "node/quarantine_directory.h"
+#include "node/writer_time_file.h"
 #include "platform/file_disk.h"
 #include "platform/rocksdb_store.h"
 #include "runtime/fiber.h"
@@ -77,10 +78,12 @@ class StorageService final : public NodeService {
         node_(get_topology(environment.config), environment.node.id,
               get_storage_options(environment), loop_, environment.network, *disk_, *cold_disk_,
               *store_, *snapshots_),
-        backup_source_(loop_, node_, data_directory_.get_path() / "archived") {}
+        backup_source_(loop_, node_, data_directory_.get_path() / "archived"),
+        writer_time_file_(loop_, node_, data_directory_.get_path() / "writer-time") {}
 
   Result<void> start() override {
     backup_source_.start();
+    writer_time_file_.start();
     TRY(node_.start());
     poll_free_space();
     // Until the node has been ready once, a crash repeats the creation.
@@ -229,6 +232,7 @@ class StorageService final : public NodeService {
   std::unique_ptr<DiskSnapshots> snapshots_;
   StorageNode node_;
   BackupSource backup_source_;
+  WriterTimeFile writer_time_file_;
 };
 
 }  // namespace

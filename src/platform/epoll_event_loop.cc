@@ -212,7 +212,8 @@ MonotonicTime EpollEventLoop::get_time() const {
 }
 
 WallTime EpollEventLoop::get_wall_time() const {
-  return get_process_clock().get_time(read_system_clock(), get_time());
+  const WallTime system_time = read_system_clock();
+  return get_process_clock().get_time(system_time, get_time());
 }
 
 void EpollEventLoop::advance_wall_time(WallTime time) {

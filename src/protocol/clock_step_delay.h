@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "runtime/event_loop.h"
+#include "protocol/clock_step.h"
 
 namespace quorate {
 
@@ -13,15 +13,10 @@ class ClockStepDelay {
  public:
   // Call it after stamping an entry or a statement, and at each tick.
   void sample_clock(const EventLoop& loop) {
-    // The thread can be preempted between two readings.
-    const MonotonicTime start_time = loop.get_time();
-    const Duration wall_time = loop.get_wall_time().time_since_epoch();
-    sample_time_ = loop.get_time();
-    const Duration min_offset = wall_time - sample_time_.time_since_epoch();
-    if (max_offset_ && min_offset - *max_offset_ > kMinStep && !has_stepped_within(kMinInterval)) {
-      step_time_ = sample_time_;
+    const std::optional<ClockStep> step = detector_.sample_clock(loop);
+    if (step && step->new_time > step->previous_time && !has_stepped_within(kMinInterval)) {
+      step_time_ = detector_.get_sample_time();
     }
-    max_offset_ = wall_time - start_time.time_since_epoch();
   }
 
   // As of the last sample.
@@ -36,12 +31,10 @@ class ClockStepDelay {
   static constexpr Duration kMinInterval = std::chrono::seconds(3);
 
   [[nodiscard]] bool has_stepped_within(Duration duration) const {
-    return step_time_ && sample_time_ - *step_time_ < duration;
+    return step_time_ && detector_.get_sample_time() - *step_time_ < duration;
   }
 
-  MonotonicTime sample_time_;
-  // Of the wall clock over the monotonic one, at sample_time_.
-  std::optional<Duration> max_offset_;
+  ClockStepDetector detector_{kMinStep};
   std::optional<MonotonicTime> step_time_;
 };
 

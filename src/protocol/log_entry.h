@@ -18,6 +18,15 @@ namespace quorate {
 // Numbers the attempts of one epoch, from the low-water mark of its marker. See EpochId.
 using AttemptSequence = std::uint64_t;
 
+// An AttemptSequence in `low`. The further bits complete its EpochId, which attempts need not
+// carry.
+struct LowWaterMark : WideInteger {
+  // NOLINTBEGIN(*-explicit-*): every user except LogHistory takes it for a sequence.
+  constexpr LowWaterMark(AttemptSequence sequence = 0) : WideInteger{.low = sequence} {}
+  constexpr operator AttemptSequence() const { return low; }
+  // NOLINTEND(*-explicit-*)
+};
+
 // Identifies an attempt within its slot.
 struct AttemptId {
   Epoch epoch = 0;
@@ -47,7 +56,8 @@ struct Record {
 struct AttemptRecords {
   AttemptSequence sequence = 0;
   // A log entry needs no priorities. Its first attempt has the commit time here instead, in
-  // microseconds since 1970 on its writer's clock, and the others have zero.
+  // microseconds since 1970 on its writer's clock, and the others have zero. A ClockStep is
+  // three attempts without records, which have zero and its two times.
   Priority priority = 0;
   // Its redo must not be shown to a rival.
   bool is_hidden = false;
@@ -96,7 +106,7 @@ struct EntryHeader {
   // The writer's applied snapshot. It includes the dependencies of every earlier entry of the log.
   Snapshot dependencies;
   // Every attempt of this epoch with a lower sequence is in the log up to here, or is aborted.
-  AttemptSequence low_water_mark = 0;
+  LowWaterMark low_water_mark;
   // No page of this slot with this number or a higher one has been committed.
   std::uint64_t next_page_number = 0;
   // Its author's at the time (M2).

@@ -16,16 +16,16 @@ class LogConsumer {
   // Returns the position of the last entry received or skipped.
   [[nodiscard]] virtual LogPosition get_received(Slot slot) const = 0;
   // Returns the low-water mark of that entry.
-  [[nodiscard]] virtual AttemptSequence get_low_water_mark(Slot slot) const = 0;
+  [[nodiscard]] virtual LowWaterMark get_low_water_mark(Slot slot) const = 0;
 
   [[nodiscard]] LogHistory get_received_history(Slot slot) const {
     return make_entry_history(get_received(slot), get_low_water_mark(slot));
   }
 
   // Returns whether the last entry received is of the epoch that has the attempt `sequence`.
-  [[nodiscard]] bool is_in_epoch(Slot slot, Epoch epoch, AttemptSequence sequence) const {
+  [[nodiscard]] bool is_in_epoch(Slot slot, Epoch epoch, LowWaterMark mark) const {
     return get_received(slot).epoch == epoch &&
-           get_epoch_id(get_low_water_mark(slot)) == get_epoch_id(sequence);
+           get_epoch_id(get_low_water_mark(slot)) == get_epoch_id(mark);
   }
 
   // Returns the index of the last entry that the faster path (see LogFetcher) is known to have

@@ -7,6 +7,8 @@ namespace {
 
 // Leaves an epoch enough sequences for 89 years at 100,000 attempts per second.
 constexpr unsigned kEpochIdShift = 48;
+// An attempt sequence has this many of the lowest bits of its epoch id.
+constexpr unsigned kSequenceIdBits = 64 - kEpochIdShift;
 // Bounds the history in a WAL record or a message to about 200 KB.
 constexpr std::size_t kMaxEpochCount = 16'384;
 
@@ -26,12 +28,15 @@ bool has_forgotten_epochs(const LogHistory& newer, const LogHistory& older) {
 
 }  // namespace
 
-EpochId get_epoch_id(AttemptSequence sequence) {
-  return static_cast<EpochId>(sequence >> kEpochIdShift);
+EpochId get_epoch_id(LowWaterMark mark) {
+  return (mark.high << kSequenceIdBits) | (mark.low >> kEpochIdShift);
 }
 
-AttemptSequence make_first_sequence(std::uint64_t random_number) {
-  return (1 + random_number % (get_epoch_id(kEndedEpochSequence) - 1U)) << kEpochIdShift;
+LowWaterMark make_first_sequence(std::uint64_t random_number) {
+  LowWaterMark mark = (1 + random_number % (get_epoch_id(kEndedEpochSequence) - 1U))
+                      << kEpochIdShift;
+  mark.high = random_number >> kSequenceIdBits;
+  return mark;
 }
 
 bool LogHistory::conflicts_with(const LogHistory& other) const {
@@ -93,7 +98,7 @@ void LogHistory::erase_entries_after(LogIndex index) {
   chosen_index = std::min(chosen_index, index);
 }
 
-LogHistory make_entry_history(LogPosition position, AttemptSequence low_water_mark) {
+LogHistory make_entry_history(LogPosition position, LowWaterMark low_water_mark) {
   if (low_water_mark == kEndedEpochSequence) return {};
   LogHistory history;
   history.append_entry({.position = position, .low_water_mark = low_water_mark});

@@ -11,16 +11,16 @@
 
 namespace quorate {
 
-// Drawn at random by the owner of an epoch. It forms the high bits of the epoch's attempt
-// sequences, so every low-water mark shows it. Zero in an epoch from before protocol 3.
-using EpochId = std::uint16_t;
+// Drawn at random by the owner of an epoch. It forms the high bits of every low-water mark of the
+// epoch. Zero in an epoch from before protocol 3, and below 65,535 in one from before protocol 7.
+using EpochId = std::uint64_t;
 
 // The low-water mark of an ended epoch whose id is unknown.
 inline constexpr AttemptSequence kEndedEpochSequence = std::numeric_limits<AttemptSequence>::max();
 
-[[nodiscard]] EpochId get_epoch_id(AttemptSequence sequence);
+[[nodiscard]] EpochId get_epoch_id(LowWaterMark mark);
 // Returns the low-water mark of a new epoch's marker.
-[[nodiscard]] AttemptSequence make_first_sequence(std::uint64_t random_number);
+[[nodiscard]] LowWaterMark make_first_sequence(std::uint64_t random_number);
 
 // The entries first_index to last_index have this epoch. It may have further ones.
 struct EpochRange {
@@ -79,6 +79,6 @@ struct LogHistory {
 using LogHistories = std::vector<LogHistory>;
 
 // Returns the history that one chosen entry proves.
-[[nodiscard]] LogHistory make_entry_history(LogPosition position, AttemptSequence low_water_mark);
+[[nodiscard]] LogHistory make_entry_history(LogPosition position, LowWaterMark low_water_mark);
 
 }  // namespace quorate

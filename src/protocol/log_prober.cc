@@ -56,6 +56,10 @@ void LogProber::follow_clocks(NodeId sender, const SyncReply& reply, const Round
     }
   }
   loop.advance_wall_time(WallTime(Duration(reply.wall_time)));
+  // Later, a time that was too far ahead would come within kMaxClockSkew, and cause a step.
+  if (has_answered_round_) return;
+  previous_process_time_ = std::max(previous_process_time_, reply.previous_process_time);
+  loop.advance_wall_time(WallTime(Duration(previous_process_time_)));
 }
 
 void LogProber::handle(NodeId sender, const SyncReply& reply) {
@@ -92,6 +96,7 @@ void LogProber::handle(NodeId sender, const SyncReply& reply) {
   quorum_expiry_tick_ = context_.get_tick_count() + kQuorumExpiryTicks;
   if (round.checks_history) next_check_time_ = round.start_time + kHistoryCheckInterval;
   last_answered_round_ = number;
+  has_answered_round_ = true;
   on_targets_(targets);
 }
 

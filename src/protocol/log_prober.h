@@ -44,6 +44,9 @@ class LogProber {
     return next_round_ - 1 - last_answered_round_;
   }
 
+  // See SyncReply.
+  [[nodiscard]] std::int64_t get_previous_process_time() const { return previous_process_time_; }
+
   void handle(NodeId sender, const SyncReply& reply);
 
  private:
@@ -66,11 +69,13 @@ class LogProber {
   // Atomic, so that any thread may call get_next_round.
   std::atomic<std::uint64_t> next_round_ = 1;
   std::uint64_t last_answered_round_ = 0;
+  bool has_answered_round_ = false;
   // From this tick on, the node is taken to lack a quorum.
   std::uint64_t quorum_expiry_tick_ = 0;
   // From this time on, the rounds have the replicas check the received entries (E4).
   MonotonicTime next_check_time_ = MonotonicTime::min();
   ReferenceClocks reference_clocks_;
+  std::int64_t previous_process_time_ = 0;
   // The most recent rounds, ending at next_round_ - 1.
   std::deque<Round> rounds_;
 };

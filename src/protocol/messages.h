@@ -63,7 +63,7 @@ struct CommitNotice {
   Slot slot = 0;
   LogIndex previous_index = 0;
   LogPosition position;
-  AttemptSequence low_water_mark = 0;
+  LowWaterMark low_water_mark;
   std::vector<AttemptSequence> sequences;
 };
 
@@ -330,6 +330,8 @@ struct SyncReply {
   std::int64_t wall_time = 0;
   // The time on the sender's machine, or 0 unless that of a writer is close to it.
   std::int64_t reference_time = 0;
+  // The last time that the receiver's previous process can have shown, or 0 if unknown (B11).
+  std::int64_t previous_process_time = 0;
 };
 
 // --- Pages ---

@@ -23,8 +23,17 @@ class HybridClock {
   // is ahead.
   static Duration slow_down(Duration elapsed) { return elapsed - elapsed / 1000; }
 
-  [[nodiscard]] WallTime get_time(WallTime system_time, MonotonicTime now) const {
-    return add_offset(offset_.load(), system_time, now);
+  // Once there is a reference, the result falls only if it would exceed that by over kMaxClockSkew.
+  // Requires that `now` was not read before system_time.
+  [[nodiscard]] WallTime get_time(WallTime system_time, MonotonicTime now) {
+    for (Duration offset = offset_.load();;) {
+      const WallTime time = add_offset(offset, system_time, now);
+      const Duration new_offset = time.time_since_epoch() - get_slowed_uptime(now);
+      if (new_offset == offset || reference_offset_.load() == Duration::min() ||
+          offset_.compare_exchange_weak(offset, new_offset)) {
+        return time;
+      }
+    }
   }
 
   // Reports that most clocks of the cluster showed `time` at read_time. That reference replaces a

@@ -10,7 +10,7 @@ namespace quorate {
 // How far a storage node has applied one log.
 struct LogProgress {
   LogPosition position;
-  AttemptSequence low_water_mark = 0;
+  LowWaterMark low_water_mark;
   MembershipVersion membership_version = 0;
   bool is_closed = true;
 

@@ -96,7 +96,7 @@ class SegmentReplica final : private LogConsumer {
   [[nodiscard]] LogPosition get_received(Slot slot) const override {
     return applied_.at(slot).position;
   }
-  [[nodiscard]] AttemptSequence get_low_water_mark(Slot slot) const override {
+  [[nodiscard]] LowWaterMark get_low_water_mark(Slot slot) const override {
     return applied_.at(slot).low_water_mark;
   }
   [[nodiscard]] bool needs_history() const override { return true; }

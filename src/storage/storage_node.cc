@@ -373,7 +373,10 @@ void StorageNode::exchange_writer_time(NodeId writer, const SyncRequest& request
   const MonotonicTime now = context_.get_time();
   writer_clocks_.record_report(writer, {.time = WallTime(Duration(request.wall_time)),
                                         .system_time = WallTime(Duration(request.system_time)),
-                                        .receive_time = now});
+                                        .receive_time = now,
+                                        .process = request.sender});
+  reply.previous_process_time =
+      writer_clocks_.get_previous_process_time(writer).time_since_epoch().count();
   const std::optional<WallTime> reference = find_reference_time();
   reply.reference_time = reference.value_or(WallTime()).time_since_epoch().count();
   reply.wall_time = writer_clocks_.find_fastest_time(reference, now)

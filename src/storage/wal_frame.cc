@@ -12,8 +12,9 @@
 namespace quorate {
 namespace {
 
-// Has the frames of version 2. It keeps earlier builds from opening the page store beside the WAL.
-constexpr std::uint32_t kFormatVersion = 3;
+// Has the frames of version 2. It keeps earlier builds from opening the page store beside the WAL,
+// and from taking a LowWaterMark for damage.
+constexpr std::uint32_t kFormatVersion = 4;
 // Has no sector checksums. It is only read.
 constexpr std::uint32_t kLegacyFormatVersion = 1;
 

@@ -7,6 +7,7 @@
 #include <optional>
 #include <ranges>
 
+#include "protocol/history_messages.h"
 #include "protocol/topology.h"
 #include "runtime/hybrid_clock.h"
 
@@ -20,9 +21,33 @@ class WriterClocks {
     WallTime time;
     WallTime system_time;
     MonotonicTime receive_time;
+    ProcessId process = ProcessId::kNone;
   };
 
-  void record_report(NodeId writer, const Report& report) { reports_[writer] = report; }
+  // Sets the last time that any writer can have shown before this node started.
+  void restore_time(WallTime time) { restored_time_ = time; }
+
+  void record_report(NodeId writer, const Report& report) {
+    const Report previous = std::exchange(reports_[writer], report);
+    if (previous.process == report.process) return;
+    if (previous.process == ProcessId::kNone) {
+      first_report_time_ = std::min(first_report_time_, report.receive_time);
+      // The first writers have logged any step from that time.
+      if (report.receive_time - first_report_time_ <= kReportTimeout)
+        previous_process_times_[writer] = restored_time_;
+      return;
+    }
+    const Duration age =
+        std::min(report.receive_time - previous.receive_time, kMaxUnreportedDuration);
+    previous_process_times_[writer] = previous.time + HybridClock::slow_down(age);
+  }
+
+  // Returns the last time that the process before the one of the last report can have shown, or
+  // zero.
+  [[nodiscard]] WallTime get_previous_process_time(NodeId writer) const {
+    const auto entry = previous_process_times_.find(writer);
+    return entry == previous_process_times_.end() ? WallTime() : entry->second;
+  }
 
   // Returns whether the system clock of a writer is close to system_time.
   [[nodiscard]] bool confirms_time(WallTime system_time, MonotonicTime now) const {
@@ -53,8 +78,13 @@ class WriterClocks {
   static constexpr Duration kReportTimeout = std::chrono::seconds(10);
   // A writer with a wrong clock stays corrected while the others restart.
   static constexpr Duration kConfirmationTimeout = std::chrono::hours(1);
+  // A writer takes snapshots for this long after its last sync_logs round (S4).
+  static constexpr Duration kMaxUnreportedDuration = std::chrono::seconds(1);
 
   std::map<NodeId, Report> reports_;
+  std::map<NodeId, WallTime> previous_process_times_;
+  WallTime restored_time_;
+  MonotonicTime first_report_time_ = MonotonicTime::max();
 };
 
 }  // namespace quorate

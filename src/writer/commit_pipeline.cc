@@ -109,10 +109,10 @@ void CommitPipeline::check_speculative_attempts() {
 
 // --- Epochs, messages and time ---
 
-void CommitPipeline::start_epoch(const EntryHeader& marker) {
+void CommitPipeline::start_epoch(const EntryHeader& marker, std::int64_t previous_process_time) {
   CHECK(!std::exchange(has_epoch_, true));
   votes_.start_epoch(marker);
-  appender_.start_epoch(marker);
+  appender_.start_epoch(marker, previous_process_time);
   allocator_.raise_next_page_number(marker.next_page_number);
   // The marker does not show which schema changes this writer has applied.
   request_entry();
@@ -144,6 +144,7 @@ void CommitPipeline::tick(bool is_quorum_answering, const NodeSet& answering_nod
   check_speculative_attempts();
   votes_.tick(is_quorum_answering, answering_nodes);
   appender_.tick();
+  if (has_epoch_ && appender_.detect_clock_step()) request_entry();
   if (context_.get_tick_count() % kRecentWriteIntervalTicks == 0 && host_.is_consistent()) {
     recent_writes_.start_interval(host_.get_applied_snapshot());
   }
@@ -173,9 +174,14 @@ void CommitPipeline::request_entry() {
 void CommitPipeline::append_entries() {
   while (has_epoch_ && host_.is_consistent() &&
          appender_.get_pending_count() < kMaxPendingEntryCount) {
-    std::vector<MutableAttemptRef> attempts =
-        votes_.take_accepted_attempts(appender_.get_last_header().position.index + 1, kEntryBytes);
-    if (!std::exchange(needs_entry_, false) && attempts.empty()) return;
+    // B11: a step has an entry of its own, before the commits with the new time.
+    const bool has_clock_step = appender_.detect_clock_step();
+    std::vector<MutableAttemptRef> attempts;
+    if (!has_clock_step) {
+      attempts = votes_.take_accepted_attempts(appender_.get_last_header().position.index + 1,
+                                               kEntryBytes);
+    }
+    if (!std::exchange(needs_entry_, false) && !has_clock_step && attempts.empty()) return;
     appender_.append({.kind = EntryKind::kCommit,
                       .dependencies = host_.get_applied_snapshot(),
                       .low_water_mark = votes_.get_low_water_mark(),

@@ -59,7 +59,7 @@ class CommitPipeline final : private VoteRound::Observer {
   [[nodiscard]] const RecentWrites& get_recent_writes() const { return recent_writes_; }
 
   // Requires that everything before the chosen marker is applied.
-  void start_epoch(const EntryHeader& marker);
+  void start_epoch(const EntryHeader& marker, std::int64_t previous_process_time);
   // The appended attempts keep waiting for their outcome, which the log will show.
   void end_epoch();
 

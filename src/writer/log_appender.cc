@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::uint64_t kResendTicks = 3;
 constexpr std::uint64_t kTimeoutTicks = 250;
+constexpr std::size_t kMaxUnloggedStepCount = 64;
 // How long a commit notice may wait for the next votes or entry. It delays reads of the entry's own
 // pages from storage, and writers that get the entry from a log replica instead of the stream.
 constexpr Duration kMaxNoticeDelay = std::chrono::milliseconds(5);
@@ -43,12 +44,31 @@ void LogAppender::reset_back_links(LogIndex index) {
   notified_indexes_.assign(context_.get_placement().get_node_classes().size(), index);
 }
 
-void LogAppender::start_epoch(const EntryHeader& marker) {
+void LogAppender::start_epoch(const EntryHeader& marker, std::int64_t previous_process_time) {
   CHECK(pending_.empty());
   is_sending_ = true;
   last_header_ = marker;
   last_notice_ = {.slot = slot_, .position = marker.position};
   reset_back_links(marker.position.index);
+  const bool is_first_epoch = step_detector_.get_wall_time() == 0;
+  detect_clock_step();
+  const std::int64_t time = step_detector_.get_wall_time();
+  unlogged_steps_.push_back({is_first_epoch ? previous_process_time : time, time});
+}
+
+bool LogAppender::detect_clock_step() {
+  if (const std::optional<ClockStep> step = step_detector_.sample_clock(context_.get_loop())) {
+    if (unlogged_steps_.size() < kMaxUnloggedStepCount) {
+      unlogged_steps_.push_back(*step);
+    } else {
+      // A step back over all their times stands for the further steps.
+      ClockStep& last = unlogged_steps_.back();
+      const auto [min_time, max_time] =
+          std::minmax({last.previous_time, last.new_time, step->previous_time, step->new_time});
+      last = {max_time, min_time};
+    }
+  }
+  return !unlogged_steps_.empty();
 }
 
 bool LogAppender::has_timed_out() const {
@@ -58,8 +78,14 @@ bool LogAppender::has_timed_out() const {
 void LogAppender::append(EntryHeader header, std::vector<MutableAttemptRef> attempts) {
   const LogPosition previous = last_header_.position;
   header.position = {.epoch = previous.epoch, .index = previous.index + 1};
+  header.low_water_mark.high = last_header_.low_water_mark.high;
   header.membership_version = context_.get_placement().get_version();
   std::string encoded;
+  std::optional<ClockStep> clock_step;
+  if (attempts.empty() && !unlogged_steps_.empty()) {
+    encoded = encode_clock_step(clock_step.emplace(unlogged_steps_.front()));
+    unlogged_steps_.pop_front();
+  }
   for (const MutableAttemptRef& attempt : attempts) {
     CHECK(attempt->get_log_index() == header.position.index);
     std::ranges::copy(attempt->altered_trees, std::back_inserter(header.altered_trees));
@@ -81,6 +107,7 @@ void LogAppender::append(EntryHeader header, std::vector<MutableAttemptRef> atte
   pending_.push_back({.request = {slot_, previous, {std::move(header), std::move(encoded)}},
                       .position = last_header_.position,
                       .attempts = std::move(attempts),
+                      .clock_step = clock_step,
                       .append_tick = now,
                       .timeout_tick = timeout_tick});
   send_queued_notices();
@@ -133,6 +160,7 @@ std::optional<std::vector<MutableAttemptRef>> LogAppender::complete_entry(LogEnt
   if (pending_.empty() || chosen.header.position < pending_.front().position) return std::nullopt;
   if (chosen.header.position != pending_.front().position) {
     for (const PendingEntry& pending : std::exchange(pending_, {})) {
+      if (pending.clock_step) unlogged_steps_.push_back(*pending.clock_step);
       for (const MutableAttemptRef& attempt : pending.attempts) {
         PROBE("commit.entry_lost_with_epoch");
         attempt->set_aborted({.cause = AbortCause::kWriterRecovered});
@@ -159,6 +187,8 @@ std::vector<MutableAttemptRef> LogAppender::complete_skipped_entries(const Entry
   std::vector<MutableAttemptRef> attempts;
   for (; !pending_.empty() && pending_.front().position <= header.position; pending_.pop_front()) {
     const bool is_committed = pending_.front().position.epoch == header.position.epoch;
+    if (const auto& step = pending_.front().clock_step; step && !is_committed)
+      unlogged_steps_.push_back(*step);
     for (MutableAttemptRef& attempt : pending_.front().attempts) {
       PROBE("commit.own_entry_skipped");
       if (is_committed) {

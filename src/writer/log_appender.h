@@ -16,8 +16,12 @@ class LogAppender {
  public:
   LogAppender(NodeContext& context, BatchTimer& batch_timer, Slot slot);
 
-  // Requires that the marker is chosen and that no entry is pending.
-  void start_epoch(const EntryHeader& marker);
+  // Requires that the marker is chosen and that no entry is pending. previous_process_time is that
+  // of SyncReply.
+  void start_epoch(const EntryHeader& marker, std::int64_t previous_process_time);
+
+  // Samples the wall clock, and returns whether a step awaits an entry without attempts.
+  bool detect_clock_step();
 
   // Stops sending. The pending entries keep waiting for their outcome, which the log will show.
   void end_epoch() { is_sending_ = false; }
@@ -52,6 +56,8 @@ class LogAppender {
     AppendRequest request;
     LogPosition position;
     std::vector<MutableAttemptRef> attempts;
+    // The next epoch logs it again if this entry is lost.
+    std::optional<ClockStep> clock_step;
     bool is_chosen = false;
     std::uint64_t append_tick = 0;
     std::uint64_t resend_tick = 0;
@@ -74,6 +80,9 @@ class LogAppender {
   std::deque<PendingEntry> pending_;
   ChosenTracker tracker_;
   ClockStepDelay step_delay_;
+  // A smaller step is within the latency with which the writers follow each other's clocks.
+  ClockStepDetector step_detector_{std::chrono::microseconds(500)};
+  std::deque<ClockStep> unlogged_steps_;
 
   // The last entry published, and per node class the last one announced to it.
   CommitNotice last_notice_;

@@ -54,7 +54,7 @@ class LogApplier final : public LogConsumer {
   [[nodiscard]] LogPosition get_received(Slot slot) const override {
     return get_received_header(slot).position;
   }
-  [[nodiscard]] AttemptSequence get_low_water_mark(Slot slot) const override {
+  [[nodiscard]] LowWaterMark get_low_water_mark(Slot slot) const override {
     return get_received_header(slot).low_water_mark;
   }
   [[nodiscard]] LogIndex get_delivered_index(Slot slot) const override {

@@ -20,6 +20,9 @@ class LogSync {
   // Like request_round, but leaves it to other callers or the next heartbeat to start the round.
   // Thread-safe.
   [[nodiscard]] std::uint64_t get_next_round() const { return prober_.get_next_round(); }
+  [[nodiscard]] std::int64_t get_previous_process_time() const {
+    return prober_.get_previous_process_time();
+  }
   [[nodiscard]] bool is_complete(std::uint64_t round) const { return completed_round_ >= round; }
 
   // Returns when the last completed round started, which bounds the writer's staleness.

@@ -206,7 +206,7 @@ void Writer::handle_sync_completion() {
     spdlog::info("slot {}: opened epoch {}", slot_, get_epoch());
     phase_ = Phase::kOpen;
     applier_.require_history();
-    pipeline_.start_epoch(marker_);
+    pipeline_.start_epoch(marker_, sync_.get_previous_process_time());
   }
   observer_.handle_sync_completion();
   progress_waiters_.notify_all();
@@ -231,7 +231,7 @@ void Writer::apply_entry(Slot slot, LogEntry& entry) {
   if (entry_observer_) entry_observer_(id, entry.attempts);
   if (!pipeline_.apply_entry(slot, entry)) lose_epoch();
   cache_.adopt_new_siblings(entry.attempts, id);
-  if (entry.attempts.empty()) progress_waiters_.notify_all();
+  if (entry.attempts.empty() || find_clock_step(entry)) progress_waiters_.notify_all();
 }
 
 void Writer::skip_entries(Slot slot, const EntryHeader& header) {

@@ -1,6 +1,5 @@
 #include "protocol/log_history.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace quorate {
@@ -48,10 +47,21 @@ TEST(LogHistoryTest, EpochWithTwoIdsConflictsAfterManyEpochs) {
   EXPECT_FALSE(history.conflicts_with(history.get_suffix(1)));
 }
 
-// An expected failure: there are 65,534 epoch ids.
 TEST(LogHistoryTest, EpochWithAnyTwoRandomNumbersConflicts) {
-  const bool has_conflict = make_history({1}, 1, 7).conflicts_with(make_history({1}, 1, 65'541));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_conflict), "has_conflict");
+  EXPECT_TRUE(make_history({1}, 1, 7).conflicts_with(make_history({1}, 1, 65'541)));
+  for (unsigned bit = 0; bit < 64; ++bit) {
+    EXPECT_TRUE(make_history({1}, 1).conflicts_with(make_history({1}, 1, 1ULL << bit))) << bit;
+  }
+}
+
+TEST(LogHistoryTest, EncodedMarkKeepsItsEpochId) {
+  for (const std::uint64_t random_number : {7UL, 65'541UL, 0x123456789ABCDEF0UL, UINT64_MAX}) {
+    const LowWaterMark mark = make_first_sequence(random_number);
+    EXPECT_EQ(get_epoch_id(decode<LowWaterMark>(encode(mark)).value()), get_epoch_id(mark));
+    // The encoding of earlier releases.
+    EXPECT_EQ(encode(LowWaterMark(mark.low)), encode(mark.low));
+    EXPECT_EQ(get_epoch_id(decode<LowWaterMark>(encode(mark.low)).value()), mark.low >> 48U);
+  }
 }
 
 TEST(LogHistoryTest, EntryOfAnEndedEpochProvesNothing) {

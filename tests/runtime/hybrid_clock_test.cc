@@ -39,5 +39,18 @@ TEST(HybridClockTest, ReferenceReplacesADistantSystemTime) {
   EXPECT_EQ(clock.get_time(kSystemTime - seconds(7), kNow), kSystemTime + seconds(7));
 }
 
+TEST(HybridClockTest, FollowsOnlyAStepBackBeyondTheMaximumSkew) {
+  HybridClock clock;
+  clock.set_reference(kSystemTime, kNow);
+  EXPECT_EQ(clock.get_time(kSystemTime, kNow), kSystemTime);
+  EXPECT_EQ(clock.get_time(kSystemTime - std::chrono::milliseconds(3), kNow), kSystemTime);
+  EXPECT_EQ(clock.get_time(kSystemTime - seconds(5), kNow), kSystemTime);
+  clock.set_reference(kSystemTime - seconds(12), kNow);
+  EXPECT_EQ(clock.get_time(kSystemTime - seconds(12), kNow), kSystemTime - seconds(12));
+  // By then, the earlier lead would have decayed to 9 s.
+  EXPECT_EQ(clock.get_time(kSystemTime + seconds(2988), kNow + seconds(3000)),
+            kSystemTime + seconds(2988));
+}
+
 }  // namespace
 }  // namespace quorate

@@ -39,5 +39,17 @@ TEST(WriterClocksTest, OnlyASystemClockConfirmsATime) {
   EXPECT_FALSE(clocks.confirms_time(kTime + seconds(60), kNow));
 }
 
+TEST(WriterClocksTest, KeepsTheLastTimeOfAWritersPreviousProcess) {
+  WriterClocks clocks;
+  clocks.restore_time(kTime + seconds(60));
+  clocks.record_report(kFastWriter, {kTime, kTime, kNow, ProcessId{1}});
+  EXPECT_EQ(clocks.get_previous_process_time(kFastWriter), kTime + seconds(60));
+  for (const NodeId writer : {kFastWriter, kFastWriter, kSlowWriter}) {
+    clocks.record_report(writer, {kTime - seconds(30), kTime, kNow + seconds(20), ProcessId{2}});
+  }
+  EXPECT_EQ(clocks.get_previous_process_time(kFastWriter), kTime + milliseconds(999));
+  EXPECT_EQ(clocks.get_previous_process_time(kSlowWriter), WallTime());
+}
+
 }  // namespace
 }  // namespace quorate

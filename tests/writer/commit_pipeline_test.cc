@@ -29,7 +29,7 @@ class CommitPipelineTest : public testing::Test, private Network, private Commit
     context_.adopt_membership(create_initial_membership(make_topology()));
     cache_.begin_load(kPage);
     cache_.finish_load(kPage, CommittedPage{.image = create_empty_page()});
-    pipeline_.start_epoch({.position = {kEpoch, 1}});
+    pipeline_.start_epoch({.position = {kEpoch, 1}}, /*previous_process_time=*/0);
     loop_.run_until_idle();
     report_durable(kReplicaCount);
   }

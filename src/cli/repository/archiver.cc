@@ -5,6 +5,7 @@
 #include <future>
 
 #include "cli/repository/archive_buffer.h"
+#include "cli/repository/clock_step_index.h"
 #include "cli/repository/volume_client.h"
 
 namespace quorate {
@@ -246,6 +247,7 @@ class Archiver {
                         repository_.get_state_path().native());
     }
     if (entries) {
+      TRY(index_clock_steps(repository_, lock_, state.end.file_count - 1, *entries));
       TRY(repository_.write_file(lock_, repository_.get_log_file_path(state.end.file_count - 1),
                                  LogFile{state, client_.get_cluster_time(),
                                          Compressed<EntriesBySlot>::compress_value(*entries)}));

@@ -8,6 +8,8 @@ namespace {
 
 // Allows for the latency of a commit, and of the archiver's reading of the writers' time.
 constexpr UnixTime kTolerance = Duration(std::chrono::seconds(1)).count();
+// A writer that has not followed another's step within this time has stopped serving (S4).
+constexpr UnixTime kMaxRelayDuration = 2 * kTolerance;
 
 // Returns whether the archiver's or the writers' clocks were behind the archive's complete time.
 bool is_write_time_behind(const EntryTimes& times) {
@@ -33,7 +35,11 @@ void OccurrenceTracker::add_entry(const ArchivedEntry& archived, UnixTime passed
   } else if (phase == 0 && is_sent_after_time(archived, passed_time)) {
     phase = 1;
   }
-  if (archived.times.commit_time > 0) phase = add_commit(archived, phase);
+  if (archived.times.commit_time > 0) {
+    phase = add_commit(archived, phase);
+  } else if (const std::optional<ClockStep> step = find_clock_step(archived.entry)) {
+    phase = add_clock_step(archived, *step, phase);
+  }
   std::vector<EntryRange>& ranges = logs_.at(archived.slot).ranges;
   if (phase > ranges.back().phase) ranges.push_back({.phase = phase});
   ranges.back().last_header = archived.entry.header;
@@ -153,9 +159,56 @@ Phase OccurrenceTracker::add_commit(const ArchivedEntry& commit, Phase min_phase
     occurrence.omits_archived_commit = times.write_time <= time_;
     occurrence.is_skipped = is_time_skipped_before(commit);
   }
+  min_commit_distance_ = std::min(min_commit_distance_, std::abs(time_ - times.commit_time));
   last_commit_ = times;
   logs_.at(commit.slot).last_commit = times;
   return phase;
+}
+
+// B11
+Phase OccurrenceTracker::add_clock_step(const ArchivedEntry& archived, const ClockStep& step,
+                                        Phase min_phase) {
+  Log& log = logs_.at(archived.slot);
+  const auto [previous_time, new_time] = step;
+  const UnixTime start_time = std::exchange(log.clock_start_time, new_time);
+  // Between two epochs, the time advances without a step.
+  const bool is_within_epoch = log.ranges.back().last_header.kind == EntryKind::kCommit;
+  if (is_within_epoch && previous_time > 0 && previous_time < new_time &&
+      std::abs(time_ - new_time) <= kMaxRelayDuration) {
+    log.forward_steps.push_back(step);
+  }
+  if (new_time > time_) return min_phase;
+  const bool has_passed_time = start_time <= time_ && time_ <= previous_time;
+  if (!has_passed_time && min_phase % 2 == 0) return min_phase;
+
+  // Each writer logs a step that all have made.
+  const Phase last_phase = occurrences_.back().phase;
+  const bool is_repeated = std::abs(new_time - step_back_time_) <= kMaxRelayDuration &&
+                           log.ranges.back().phase < last_phase;
+  const Phase phase = is_repeated && min_phase <= last_phase ? last_phase : last_phase + 2;
+  if (phase > last_phase) {
+    occurrences_.push_back({.phase = phase, .last_commit_time = last_commit_.commit_time});
+    step_back_time_ = new_time;
+  }
+  // The next commit must not show this step again.
+  last_commit_ = {new_time, archived.times.previous_complete_time, archived.times.write_time};
+  log.last_commit = last_commit_;
+  return phase;
+}
+
+// From the first writer's step until the last has followed it, each has a time of its own.
+bool OccurrenceTracker::has_uncertain_commit() const {
+  const auto precedes_time = [&](const ClockStep& step) { return step.previous_time <= time_; };
+  const auto follows_time = [&](const ClockStep& step) {
+    return time_ <= step.new_time && min_commit_distance_ < step.new_time - step.previous_time;
+  };
+  return std::ranges::any_of(logs_, [&](const Log& leader) {
+    return std::ranges::any_of(leader.forward_steps, precedes_time) &&
+           std::ranges::any_of(logs_, [&](const Log& follower) {
+             return &follower != &leader &&
+                    std::ranges::any_of(follower.forward_steps, follows_time);
+           });
+  });
 }
 
 LogHeaders OccurrenceTracker::get_last_headers(Phase phase) const {

@@ -38,6 +38,9 @@ class OccurrenceTracker {
   // Returns those that include `required`, oldest first. A skipped one is listed only if there is
   // no other.
   [[nodiscard]] std::vector<TimeOccurrence> list_occurrences(const Snapshot& required) const;
+  // Returns whether the writers' clocks differed at the restore time by enough to give a commit a
+  // time on the wrong side of it (B11).
+  [[nodiscard]] bool has_uncertain_commit() const;
 
  private:
   // Consecutive entries of one log and one phase.
@@ -50,6 +53,10 @@ class OccurrenceTracker {
     // In ascending order, from phase 0.
     std::vector<EntryRange> ranges;
     EntryTimes last_commit;
+    // The new time of its last clock step.
+    UnixTime clock_start_time = 0;
+    // Those near the restore time.
+    std::vector<ClockStep> forward_steps;
   };
 
   [[nodiscard]] Phase get_dependency_phase(const ArchivedEntry& archived) const;
@@ -59,8 +66,9 @@ class OccurrenceTracker {
   [[nodiscard]] bool may_time_repeat_before(const ArchivedEntry& commit) const;
   [[nodiscard]] bool may_time_occur_before(const ArchivedEntry& commit) const;
   [[nodiscard]] bool is_time_skipped_before(const ArchivedEntry& commit) const;
-  // Returns the phase of commit, which is at least min_phase.
+  // These return the phase of the entry, which is at least min_phase.
   Phase add_commit(const ArchivedEntry& commit, Phase min_phase);
+  Phase add_clock_step(const ArchivedEntry& archived, const ClockStep& step, Phase min_phase);
 
   UnixTime time_;
   // Every other entry was chosen after the first occurrence of time_.
@@ -70,6 +78,10 @@ class OccurrenceTracker {
   std::vector<TimeOccurrence> occurrences_{1};
   // Until there is one, the start of the archive stands in.
   EntryTimes last_commit_;
+  // From time_ to the nearest commit.
+  UnixTime min_commit_distance_ = std::numeric_limits<UnixTime>::max();
+  // The new time of the clock step that has started the last phase, or 0.
+  UnixTime step_back_time_ = 0;
 };
 
 }  // namespace quorate

@@ -5,6 +5,7 @@
 
 #include "cli/repository/unix_time.h"
 #include "node/backup_messages.h"
+#include "protocol/clock_step.h"
 
 namespace quorate {
 
@@ -44,6 +45,17 @@ struct LogFile {
   ArchiveState state;
   UnixTime write_time = 0;
   Compressed<EntriesBySlot> entries;
+};
+
+struct ArchivedClockStep {
+  std::uint64_t file_number = 0;
+  Slot slot = 0;
+  ClockStep step;
+};
+
+// B11: the steps that a restore could miss in the log files around its time, oldest first.
+struct ClockStepIndex {
+  std::vector<ArchivedClockStep> steps;
 };
 
 struct BackupStart {

@@ -1,6 +1,7 @@
 #include "cli/repository/repeated_time_search.h"
 
 #include "cli/client/interrupt.h"
+#include "cli/repository/clock_step_index.h"
 #include "cli/repository/log_replay.h"
 #include "runtime/hybrid_clock.h"
 
@@ -43,7 +44,11 @@ Result<std::optional<RepeatedTime>> find_repeated_time(const Repository& reposit
     }
     previous_distance = get_distance(std::ranges::min(*times, {}, get_distance));
   }
-  return repeated;
+  const std::optional<RepeatedTime> indexed =
+      TRY(find_indexed_repetition(repository, first_number, end_number, time, direction));
+  if (!indexed || !repeated) return indexed ? indexed : repeated;
+  const auto [min_number, max_number] = std::minmax(indexed->file_number, repeated->file_number);
+  return RepeatedTime{is_forward ? max_number : min_number, /*is_proven=*/true};
 }
 
 }  // namespace quorate

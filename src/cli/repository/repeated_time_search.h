@@ -19,7 +19,8 @@ struct RepeatedTime {
 
 // B10: samples the log files first_number to end_number, exclusive, whose commits should move away
 // from `time` in that direction. Returns the farthest one that contradicts this. The distance
-// between samples grows, so a few hundred files cover weeks.
+// between samples grows, so a few hundred files cover weeks. Also consults the index of the
+// clock steps, which earlier releases did not log.
 Result<std::optional<RepeatedTime>> find_repeated_time(const Repository& repository,
                                                        const VolumeIdentity& volume,
                                                        std::uint64_t first_number,

@@ -16,7 +16,8 @@ using BackupNumber = std::uint64_t;
 [[nodiscard]] std::uint64_t generate_id();
 
 // The order of the alternatives is part of the format.
-using RepositoryRecord = std::variant<ArchiveState, LogFile, BackupStart, PageFile, BackupManifest>;
+using RepositoryRecord =
+    std::variant<ArchiveState, LogFile, BackupStart, PageFile, BackupManifest, ClockStepIndex>;
 
 // Creates or replaces the file atomically and durably, with its directories.
 Result<void> write_record(const std::filesystem::path& path, const RepositoryRecord& record);
@@ -40,6 +41,7 @@ class Repository {
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   [[nodiscard]] std::filesystem::path get_state_path() const { return path_ / "state"; }
   [[nodiscard]] std::filesystem::path get_history_path() const { return path_ / "backup-history"; }
+  [[nodiscard]] std::filesystem::path get_clock_steps_path() const { return path_ / "clock-steps"; }
   [[nodiscard]] std::filesystem::path get_log_file_path(std::uint64_t file_number) const;
   [[nodiscard]] std::filesystem::path get_backup_path(BackupNumber backup) const;
   [[nodiscard]] std::filesystem::path get_start_path(BackupNumber backup) const;

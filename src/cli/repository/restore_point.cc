@@ -86,6 +86,7 @@ class RestorePointSearch {
         point.occurrences.at(std::min(limit_.occurrence_index, point.occurrences.size() - 1));
     point.last_headers = tracker_.get_last_headers(point.selected.phase);
     if (!limit_.time) return point;
+    point.has_uncertain_commit = tracker_.has_uncertain_commit();
     point.has_passed_time = clocks_.have_writers_passed(*limit_.time);
     if (has_blocked_commit(*limit_.time)) {
       point.first_blocked_time = replay_.find_first_queued_time();

@@ -29,6 +29,8 @@ struct RestorePoint {
   std::uint64_t file_count = 0;
   // The commits of the last one are all later than the restore time.
   bool has_passed_time = false;
+  // See OccurrenceTracker.
+  bool has_uncertain_commit = false;
 };
 
 // B3: verifies the log files from the start of the backup, and returns the snapshot that limit

@@ -172,6 +172,14 @@ Result<void> check_restore_point(const RestoreSource& source) {
         source.has_unreachable_occurrence ? ", and one occurrence cannot be restored" : "",
         format_occurrences(point.occurrences));
   }
+  if (point.has_uncertain_commit) {
+    return make_error(
+        ErrorCode::kObjectNotInPrerequisiteState,
+        "at --to-time, a writer had not yet followed a step of another's clock, so the result can "
+        "omit an earlier commit or include a later one. Repeat the command with another time, or "
+        "with:{}",
+        format_occurrences(point.occurrences));
+  }
   if (!point.selected.is_skipped) return {};
   return make_error(ErrorCode::kObjectNotInPrerequisiteState,
                     "the writers' clocks stepped over --to-time, and the result omits the commits "

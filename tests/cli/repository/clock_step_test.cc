@@ -152,5 +152,59 @@ TEST_F(ClockStepTest, ConstantLeadOverTheArchiverIsNoStep) {
   }
 }
 
+TEST_F(ClockStepTest, LoggedStepBackOfMillisecondsMakesATimeAmbiguous) {
+  archive_commits(101, 110);
+  for (const Slot slot : {0, 1, 2}) {
+    add_clock_step(slot, {110 * kSecond + 1000, 110 * kSecond - 2000});
+  }
+  archive_commits(111, 130);
+  EXPECT_THAT(get_restore_error(110 * kSecond - 1000), HasSubstr("is ambiguous"));
+  EXPECT_EQ(describe_restore(110 * kSecond - 1000, 1), "backups 1-1, entries 9 0 0");
+  EXPECT_EQ(describe_restore(110 * kSecond - 1000, 2), "backups 1-1, entries 11 1 1");
+  EXPECT_THAT(get_restore_error(110 * kSecond - 1000, 3), HasSubstr("--occurrence is 3"));
+  EXPECT_EQ(get_restore_error(110 * kSecond - 3000), "");
+  EXPECT_EQ(get_restore_error(110 * kSecond + 2000), "");
+}
+
+TEST_F(ClockStepTest, DistantStepsWithoutNearbyCommitsAreFoundWhileTheArchiveGrows) {
+  archive_commits(101, 110);
+  for (int step_count = 0; step_count < 2; ++step_count) {
+    archive_commits(9001, 9100);
+    add_clock_step(0, {9101 * kSecond, 200 * kSecond});
+    write_log_file(9100 * kSecond);
+  }
+  for (UnixTime second = 9101; second < 9110; ++second) {
+    EXPECT_THAT(get_restore_error(5000 * kSecond), HasSubstr("is ambiguous"));
+    EXPECT_EQ(describe_restore(5000 * kSecond, 1), "backups 1-1, entries 10 0 0");
+    EXPECT_EQ(describe_restore(5000 * kSecond, 2), "backups 1-1, entries 111 0 0");
+    EXPECT_EQ(describe_restore(5000 * kSecond, 3), "backups 1-1, entries 212 0 0");
+    archive_commits(second, second);
+  }
+}
+
+TEST_F(ClockStepTest, LoggedStepBeforeTheBackupCountsOnlyIfTheClockShowedTheTime) {
+  add_clock_step(0, {101 * kSecond, 5000 * kSecond});
+  add_clock_step(0, {5010 * kSecond, 111 * kSecond});
+  write_backup_at(120);
+  write_log_file(6000 * kSecond);
+  EXPECT_EQ(get_restore_error(4000 * kSecond), "");
+  EXPECT_THAT(get_restore_error(5005 * kSecond), HasSubstr("is ambiguous"));
+}
+
+TEST_F(ClockStepTest, TimeBeforeAllWritersFollowedAForwardStepIsReported) {
+  constexpr UnixTime kStepTime = 110 * kSecond;
+  add_entry(1, 100 * kSecond);
+  archive_commits(101, 110);
+  add_clock_step(0, {kStepTime, kStepTime + 5000});
+  add_entry(1, kStepTime + 47'000);
+  add_clock_step(1, {kStepTime + 90'000, kStepTime + 95'000});
+  archive_commits(111, 130);
+  EXPECT_THAT(get_restore_error(kStepTime + 50'000), HasSubstr("had not yet followed"));
+  EXPECT_EQ(get_restore_error(kStepTime + 50'000, 1), "");
+  for (const UnixTime offset : {-1000, 60'000, 96'000}) {
+    EXPECT_EQ(get_restore_error(kStepTime + offset), "") << offset;
+  }
+}
+
 }  // namespace
 }  // namespace quorate

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "cli/repository/clock_step_index.h"
 #include "cli/repository/restore_source.h"
 #include "tests/support/result_assertions.h"
 #include "tests/support/temporary_directory.h"
@@ -27,6 +28,14 @@ class RepositoryFixture : public testing::Test {
     entries_.at(slot).push_back(
         {header, encode(AttemptRecords{.priority = static_cast<Priority>(commit_time),
                                        .records = {records.begin(), records.end()}})});
+  }
+
+  void add_clock_step(Slot slot, const ClockStep& step) {
+    add_entry(slot, 0, get_indexes(state_.last_headers));
+    entries_.at(slot).back().attempts = encode_clock_step(step);
+    const std::optional<FileDescriptor> lock = repository_.try_lock_archive().value();
+    ASSERT_TRUE(lock &&
+                is_success(index_clock_steps(repository_, *lock, state_.end.file_count, entries_)));
   }
 
   void write_log_file(UnixTime time, std::optional<UnixTime> write_time = std::nullopt) {

@@ -35,7 +35,7 @@ template <typename T>
 std::string describe(const T& value) {
   if constexpr (std::is_same_v<T, PageId>) {
     return fmt::format("page:{:x}", static_cast<std::uint64_t>(value));
-  } else if constexpr (std::is_enum_v<T>) {
+  } else if constexpr (std::is_enum_v<T> || std::is_same_v<T, LowWaterMark>) {
     return describe(static_cast<std::uint64_t>(value));
   } else if constexpr (std::is_integral_v<T>) {
     return fmt::to_string(value);

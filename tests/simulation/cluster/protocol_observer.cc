@@ -1,5 +1,7 @@
 #include "tests/simulation/cluster/protocol_observer.h"
 
+#include "protocol/clock_step.h"
+
 namespace quorate::simulation {
 
 void ProtocolObserver::observe(const Envelope& envelope) {
@@ -117,6 +119,8 @@ void ProtocolObserver::add_chosen_entry(Slot slot, const LogEntry& entry) {
   const EntryHeader& header = entry.header;
   CHECK(header.dependencies.includes(previous.dependencies),
         "the dependencies of log {} shrink at index {}", slot, header.position.index);
+  logs_.at(slot).chosen.push_back(&entry);
+  if (find_clock_step(entry)) return;
   for_each_attempt(entry.attempts, [&](const AttemptRecords& attempt) {
     CHECK(attempt.sequence >= previous.low_water_mark,
           "attempt {} at index {} of log {} is below the low-water mark {}", attempt.sequence,
@@ -126,7 +130,6 @@ void ProtocolObserver::add_chosen_entry(Slot slot, const LogEntry& entry) {
       pages_.record_commit(slot, header, record);
     }
   });
-  logs_.at(slot).chosen.push_back(&entry);
 }
 
 void ProtocolObserver::record_fate(Slot slot, AttemptId attempt, bool is_chosen) {

@@ -2,8 +2,6 @@
 
 The only writer is 12 s ahead from before the backup, and is corrected after its last commit.
 No archiver runs meanwhile. --control leaves the clock unchanged.
-
-Depends on timing.
 """
 import argparse
 import time
