@@ -24,7 +24,8 @@ serves no entries or pages before such a comparison.
 The first version kept 256 epochs, which a writer that restarts in a loop passes in minutes. Histories are now
 compared by binary search, so the bound is only the size of a WAL record. A disk that ends before the retained epochs
 conflicts. It does not halt the other nodes, as a proven conflict does: it may be an intact disk that was down
-while a writer restarted in a loop.
+while a writer restarted in a loop. Leaving its `sync_logs` requests unanswered was not enough: after a commit notice, the
+node fetched the newer entries, passed the next comparison and served its foreign pages (`ForgottenEpochsTest`).
 
 The first ids had 16 bits, because more would leave an epoch too few sequences, so two were equal in 1 of 65,534 cases.
 A low-water mark now has 48 further bits. LEB128 does not depend on an integer's width, so the records of earlier releases decode

@@ -69,7 +69,11 @@ class SegmentReplica final : private LogConsumer {
     votes_.get_claims().handle(sender, update);
   }
   void handle(NodeId sender, const SyncReply& reply) { prober_.handle(sender, reply); }
-  void handle(NodeId /*sender*/, FetchReply reply) { fetcher_.handle(std::move(reply)); }
+  void handle(NodeId /*sender*/, FetchReply reply) {
+    // E4: later entries would hide that the checkpoint is of another history.
+    if (!is_history_confirmed() && get_received(reply.slot).index > 0) return;
+    fetcher_.handle(std::move(reply));
+  }
   void handle(NodeId /*sender*/, const CheckpointRequest& request) {
     requested_checkpoint_.unite(request.entries);
   }
