@@ -75,7 +75,7 @@ struct SettingDefinition {
   SettingKind kind = SettingKind::kPlain;
 };
 
-inline constexpr std::string_view kServerVersion = "15.0 (Quorate 0.1)";
+inline constexpr std::string_view kServerVersion = "15.0 (Quorate 0.4)";
 
 // Sorted by name, ignoring case.
 [[nodiscard]] std::span<const SettingDefinition> get_setting_definitions();
