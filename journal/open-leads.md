@@ -11,14 +11,14 @@ related bug. The confirmed open bugs are the [known issues](../docs/known-issues
 | 2 | Damage in a WAL's last frame, or under a checkpoint, hides a loss | Reproduced and fixed: [the frame](lead-02-damaged-last-wal-frame.md), [the checkpoint](lead-02-damaged-checkpoint-hides-loss.md) |
 | 3 | RocksDB 7.8.3 can delete a manifest or abort on a full disk; six damaged manifests need manual editing | The deletion is [fixed](lead-03-full-disk-deletes-files.md). The abort did not reproduce. The manual step remains |
 | 4 | A process resumed from a memory snapshot repeats votes; a stopped clock breaks the 1 s bound | No recorded attempt. Both are documented limits |
-| 5 | Variants of other bugs | Reproduced and fixed: [table rows](new-separator-survives-in-table.md), [index builds](new-merge-of-spilled-index-build.md), [a portal](new-suspended-portal-reads-two-snapshots.md), and [a moving snapshot](new-repeatable-read-snapshot-moves.md). Not tried: a successful restore from an overwritten repository |
+| 5 | Variants of other bugs | Reproduced and fixed: [table rows](new-separator-survives-in-table.md), [index builds](new-merge-of-spilled-index-build.md), [a portal](new-suspended-portal-reads-two-snapshots.md), and [a moving snapshot](new-repeatable-read-snapshot-moves.md). A restore from an overwritten repository is [refused](admin-02-mixed-histories.md) |
 | 6 | A null snapshot after `Writer::handle_sync_completion`; `disable_spilling` still spills | The first did not show, and seems to need message loss. The second is [fixed](other-14-savepoints-prevent-spilling.md) |
 | 7 | One client exhausts a writer's memory or stalls it | Reproduced. [Scripts](new-simple-query-retains-every-plan.md) and [cursors](new-cursor-buffers-bypass-memory-limit.md) are fixed. Uncommitted pages, messages and the syntax tree of one statement are still outside `writer_work_mem_mb` |
 | 8 | `bench check` of a restored 52 GB cluster did not end in 20 minutes | No recorded attempt |
 | 9 | A repair during a partial partition takes a writer's quorum away | Reproduced, and [fixed](lead-09-repair-breaks-writer-quorum.md) |
 | 10 | Repair and `remove-node` wait when under 30% of a disk is free | The same |
 | 11 | With nine nodes, "restart any lost node" does not always resume writes | An [error of the manual](lead-11-restart-of-any-lost-node.md) |
-| 12 | Writes stop after 1 GiB of log; other states need an operator | Documented limits |
+| 12 | Writes stop after 1 GiB of log; other states need an operator | The first is fixed. The others are documented limits |
 | 13 | A prepared `'today'` changes; `COPY` guesses the order of `020127`; small differences | The [first](lead-13-prepared-literal-changes.md) and [second](new-copy-compact-date.md) are fixed. Others are below |
 | 14 | Early `72000`; transaction ids end after 64 forced restarts; timeouts on cold writers; unexplained stalls and memory growth | One early `72000` is reproduced, and [fixed](new-recent-snapshot-lost-in-partition.md). The timeouts did not show in one run. The rest has no recorded attempt |
 
@@ -27,14 +27,10 @@ related bug. The confirmed open bugs are the [known issues](../docs/known-issues
 | Area | Observation |
 |---|---|
 | Queries | `UPDATE ... SET pos = pos - 1` gets `23505`, depending on the scan order |
-| Queries | `x IN (generate_series(column, 2), 7)` is accepted. PostgreSQL gives `42804` |
 | Queries | `ON CONFLICT (coalesce(a, 0))` got `42P10` once. Seven variants did not reproduce it |
-| Queries | About seven `ROLLUP` or `CUBE` results with a constant key differed from PostgreSQL 15, which seemed to be wrong itself |
-| Portals | A deferred cursor over `pg_class` uses the old counter after its transaction's `RESTART`, so its `setval` is lost |
 | Clients | psycopg got `26000` with pipelines and timeouts of 2 to 10 ms. |
 | Clients | A writer once lost all its connections without exiting. Any role can set `temp_file_limit` |
 | Clients | Under pauses, 4 of about 4,200 connections to a host list were reset instead of passed on |
-| Queries | In later messages of a block, each statement has its own `statement_timestamp()`. A stored `'_m'::regtype` changes once an enum `_m` exists |
 | Clients | A second `DISCARD ALL` in one pipeline gets `25001`. An idle timeout that an aborted block has set still applies |
 | Schema | One insert got `23505` beside `RESTART WITH nextval + 1`, and not again in 1,500 restarts. Rotations of a small table on new connections needed over 100 attempts |
 | Backups | `--verify-only` once disagreed with a restore after two clock steps. Twelve later restores agreed |
@@ -47,34 +43,25 @@ related bug. The confirmed open bugs are the [known issues](../docs/known-issues
 | Speed | Contended one-shot transactions with a `CACHE 1` sequence make 380 commits/s, against 2,240 at `9e4685c`. Single TPC-C transactions took 2 to 7 s on a busy machine |
 | Speed | A large one-shot upsert took 26 s, and 70 s beside schema changes. Under faults, two other requests took 30 s |
 | Dumps | `pg_dump` of a cluster that was upgraded from 0.1.0 omits its `lc_ctype` of `C` |
-| Queries | `FROM s, u JOIN generate_series(1, id) ON true` reads `u.id` where PostgreSQL gives `42702`. A view's columns omit their collation in the catalog |
+| Queries | A view's columns omit their collation in the catalog |
 | Speed | A writer that pauses for 1.5 s every 5.5 s, beside schema changes, stalled hot rows for 7 s |
-| Commands | An integer option with a leading zero is octal: `--writers 010` gives 8. A wiped node whose `zone` was edited keeps its old zone's replicas |
 | Locks | With 5 ms between zones and two replicas cut off, large `SERIALIZABLE` transactions lost 6 to 10 times |
 | TLS | `add-node` refuses the `ca.key` of the second certificate in a `ca.crt` |
 | Storage | A paused node logged `lack committed versions` without a disk fault |
-| Queries | `ARRAY['5']::interval minute[]` gives `00:00:00` instead of `00:05:00`. `COPY` text that ends in `\N\` stores `N` instead of NULL |
-| Portals | Executing a finished `INSERT ... RETURNING` portal repeats its row count. A buffered cursor evaluates `current_setting` before a later `SET` |
 | Schema | As in PostgreSQL, `ON UPDATE CASCADE` into a narrower column commits an orphan if rounding keeps the child's key |
 | Schema | Under overlapping faults and with 1 MiB caches, one schema change got no answer for 40 s |
 | Upgrades | One invalid view of 0.1.0 makes `pg_dump` fail. A `regnamespace` literal that names a dropped schema ends `verify --tables` |
-| Clients | psql's `\df`, `\da`, `\do`, `\dd`, `\dc`, `\dF` and `\sf`, JDBC's `getFunctions`, and `pg_dump -n '*'` fail with errors |
+| Clients | psql's `\da`, `\do`, `\dd`, `\dc`, `\dF` and `\sf`, JDBC's `getFunctions`, and `pg_dump -n '*'` fail with errors |
+| Portals | Execute in a failed block gives `34000` instead of `25P02`. The side effects of a `WITH HOLD` cursor precede deferred foreign key checks |
+| Sequences | `setval(s, greatest(currval(s), max(id)))` can get `0A000` |
+| Backups | If `ALTER DOMAIN` makes a view's composite literal or a cast in a `CHECK` invalid, a logical restore loads every row but reports that statement |
 | Portals | `FETCH` from a bound but unexecuted `RETURNING` portal is described as `NoData`, or gets `0A000` |
-| Upgrades | The package still has version 0.1.0 |
 
 ## From reading the code
 
 - An upgrade from 0.1.0 needs `force-restart` if two replicas lag and two WALs were truncated after their checkpoints.
-- A worker on another writer can commit before it has applied a large producer's [duplicate of its job](new-do-nothing-passes-deleted-job.md).
-- A claimed job does not protect a later search against a child that is inserted and deleted again. Nor does an
-  `UPDATE` that keeps its key, against `ON CONFLICT DO NOTHING`.
-- A restore repeats an incomplete index build only in its index stage, not for an `ADD CONSTRAINT` of unknown outcome among the tables.
-- A child insert inside an open `FOR UPDATE` of its parent may [pass it](new-shared-lock-passes-open-update.md) too. A rebased pipeline may keep an old `statement_timestamp()`.
 - Three storage nodes that stopped at different membership versions may [wait for each other](new-stale-nodes-wait-for-each-other.md).
-- Each snapshot move scans the disjoint ranges of all earlier `SKIP LOCKED` searches that follow an erase and have a changed leaf.
-- The first `FOR SHARE` of a table, in a migration, writes its marker to a page that row locks also write.
 - Thousands of waiters that each hold another lock read the whole lock table every `deadlock_timeout`.
-- A value that is taken from the old sequence during a migration, and inserted after it, can repeat.
 - `pg_dump` refuses a view with both `NATURAL JOIN` and a grouped primary key after a colliding `ADD COLUMN`.
 - A copied repository shares the original's archive hold, so a stopped archiver of one can get a reported gap.
 - The keys of one index share 16,384 markers, so a child insert can get a needless `40001`.

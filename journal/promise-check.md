@@ -153,7 +153,7 @@ needs a transaction that inserts and deletes one key, which the list workload ne
 ## Review of `may_be_replayed_after`
 
 "One winner" assumed that an interactive transaction keeps the snapshot of its first answer. With replay, a
-[contended write](../docs/transactions.md#contended-tables) now moves it to a newer one, and the check failed in 3 of 16
+[contended write](../docs/transactions.md) now moves it to a newer one, and the check failed in 3 of 16
 runs. In each history the loser had turned replay on, its append followed the winner's, and no other check
 failed. That is the documented replay, only before the commit instead of at it, so **the old
 check was wrong**. Sessions without replay, which are promised an error, are checked as before.

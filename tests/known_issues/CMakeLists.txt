@@ -1,5 +1,5 @@
-# Each script shows a bug of docs/known-issues.md, and is an expected failure: it must report its
-# bug. Once that is fixed, the script moves to tests/regressions.
+# Each script shows a bug of docs/known-issues.md or a documented limit, and is an expected failure.
+# Once its bug is fixed, the script moves to tests/regressions.
 file(GLOB scripts CONFIGURE_DEPENDS *.py)
 foreach(script IN LISTS scripts)
   add_reproduction_test(${script} expected_failure)
