@@ -131,6 +131,7 @@ void VoteRound::flush() {
       tracker->attempt->prefetch_redo();
     }
     for (VoteTracker* const tracker : group) {
+      tracker->first_send_time = context_.get_time();
       enqueue_records(*tracker);
     }
   }
@@ -170,7 +171,7 @@ void VoteRound::record_acceptance(VoteTracker& tracker, NodeId sender) {
   // It is about to be appended.
   tracker.attempt->prefetch();
   round_trip_ +=
-      std::min(context_.get_time() - tracker.submit_time - round_trip_, kTickInterval) / 16;
+      std::min(context_.get_time() - tracker.first_send_time - round_trip_, kTickInterval) / 16;
   batch_timer_.set_round_trip(round_trip_);
   observer_.handle_vote_change(tracker.is_urgent);
 }

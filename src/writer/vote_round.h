@@ -80,6 +80,7 @@ class VoteRound {
     bool is_urgent = false;
     std::optional<AbortReason> first_rejection;
     MonotonicTime submit_time;
+    MonotonicTime first_send_time;
     std::uint64_t resend_tick = 0;
     std::uint64_t timeout_tick = 0;
   };
@@ -117,7 +118,8 @@ class VoteRound {
   AttemptSequence fence_ = 0;
   // Indexed like Placement::get_node_classes.
   std::vector<Outbox> outboxes_;
-  // The mean time from submission to a quorum.
+  // The mean time from the first request to a quorum. It excludes the wait for the batch, whose
+  // interval is derived from it.
   Duration round_trip_ = std::chrono::milliseconds(1);
 };
 
