@@ -9,6 +9,22 @@ groups:
         annotations:
           summary: No writer accepts commits. `quorate cluster status` gives the reason.
 
+      - alert: QuorateRestartWaits
+        expr: max(quorate_restart_awaited_nodes) > 0 and on () absent(quorate_ready == 1 and quorate_epoch)
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            A restart waits for storage nodes, without a timeout. `quorate cluster status` names them,
+            and the command that ends the wait.
+
+      - alert: QuorateReplicasQuarantined
+        expr: quorate_quarantined_snapshots > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps what may be the last copy of replicas. Do not empty its disk."
+
       - alert: QuorateNodeNotReady
         expr: up{job="quorate"} == 0 or quorate_ready == 0
         for: 2m

@@ -146,6 +146,7 @@ class StorageService final : public NodeService {
     if (status.is_disk_stalled) report.detail = "disk is stalled or full";
     add_restart_state(status, report);
     add_quarantine_state(status.quarantine, report);
+    report.metrics.push_back({"restart_awaited_nodes", report.awaited_nodes.size()});
     return report;
   }
 

@@ -1,15 +1,16 @@
 #include "cli/cluster/status.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <map>
 #include <nlohmann/json.hpp>
-#include <set>
 #include <thread>
 
 #include "cli/cluster/cluster_directory.h"
+#include "cli/cluster/restart_wait.h"
 #include "node/cluster_file.h"
 
 namespace quorate {
@@ -42,12 +43,8 @@ NodeStatus create_node_status(const ClusterConfig& config, const NodeConfig& nod
   return status;
 }
 
-std::set<std::string> get_awaited_names(const ClusterStatus& status) {
-  std::set<std::string> names;
-  for (const NodeStatus& node : status.nodes) {
-    names.insert(node.awaited_names.begin(), node.awaited_names.end());
-  }
-  return names;
+std::string quote_shell_argument(const std::string& text) {
+  return "'" + absl::StrReplaceAll(text, {{"'", R"('\'')"}}) + "'";
 }
 
 void count_segments(ClusterStatus& status) {
@@ -189,6 +186,7 @@ Result<ClusterStatus> get_cluster_status(const std::filesystem::path& data_direc
                    reports[index]->pid, reports[index]->cluster_file);
   }
   ClusterStatus status = summarize_reports(config, reports);
+  status.location_option = "--data-dir " + quote_shell_argument(data_directory);
   for (NodeStatus& node : status.nodes) {
     node.pid = directory.find_process(node.node);
     node.data_directory = directory.get_data_directory(node.node);
@@ -208,7 +206,9 @@ Result<void> check_addresses_are_own(const std::filesystem::path& data_directory
 }
 
 Result<ClusterStatus> get_remote_cluster_status(const std::filesystem::path& cluster_file) {
-  return query_nodes(TRY(load_cluster_file(cluster_file)));
+  ClusterStatus status = TRY(query_nodes(TRY(load_cluster_file(cluster_file))));
+  status.location_option = "--cluster-file " + quote_shell_argument(cluster_file);
+  return status;
 }
 
 Result<std::vector<std::string>> get_running_writer_dsns(const ClusterStatus& status) {
@@ -238,6 +238,8 @@ std::string format_status_json(const ClusterStatus& status) {
                {"membership_version", status.membership.version},
                {"moves", Json::array()},
                {"restart_waits_for", get_awaited_names(status)}};
+  const std::optional<RestartWait> wait = find_restart_wait(status);
+  json["force_restart_command"] = wait && !wait->lacks_quorum ? Json(wait->force_command) : Json();
   for (const auto& [nodes, count] : count_moves(status.membership)) {
     json["moves"].push_back({{"from", nodes.first}, {"to", nodes.second}, {"replicas", count}});
   }
@@ -284,11 +286,8 @@ std::string format_status_table(const ClusterStatus& status) {
           entry.node.name, name);
     }
   }
-  if (const std::set<std::string> names = get_awaited_names(status); !names.empty()) {
-    text += fmt::format(
-        "A restart waits for {}, which may hold the only copies of commits.\nIf they cannot "
-        "return, see `quorate cluster force-restart --help`.\n",
-        fmt::join(names, ", "));
+  if (const std::optional<RestartWait> wait = find_restart_wait(status)) {
+    text += wait->format_description();
   }
   return text;
 }

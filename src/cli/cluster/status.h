@@ -41,6 +41,8 @@ struct ClusterStatus {
   Membership membership;
   // Element n is the number of segments that have n replicas on nodes that are up.
   std::array<std::uint32_t, kReplicaCount + 1> segment_counts{};
+  // The option that selects this cluster in a shell command, if the status was read through one.
+  std::string location_option;
 };
 
 // A node that does not answer within timeout counts as down.
