@@ -30,12 +30,14 @@ recovered, therefore needs one holder instead of three.
 
 - The evidence names nodes, not replicas. If more than three disks of a cluster are empty at once, a node that has missed a whole
   move can wait although each group is within the limit. Emptying it ends the wait.
-- A salvage with a replaced survivor takes another attempt without that directory.
+- A salvage with a replaced survivor took another attempt without that directory. `force-restart` now excludes such a survivor by
+  itself, if the plan keeps all its entries: `tests/regressions/salvage_refuses_replaced_survivor.py`.
 
 ## Still open
 
-Survivors of different memberships cannot be combined: `tests/known_issues/salvage_refuses_replaced_survivor.py`. The earlier one
-would have to serve as a source for groups that no longer list it, which needs a new kind of forced restart. That was not tried.
+Survivors of different memberships cannot be combined: `tests/known_issues/salvage_cannot_combine_memberships.py`. Using the earlier one
+as a source for groups that no longer list it was rejected without code. Its pages end before the move, so every log would have to go
+back to that time, which also discards the commit of the later membership. The later survivor may not keep its page versions for that.
 
 ## Test
 

@@ -81,6 +81,13 @@ bool has_foreign_restart(const DiskSummary& disk, NodeId other_node,
          std::ranges::max(disk.held_positions).epoch > restart->boundary_epoch;
 }
 
+bool has_conflict(const DiskSummary& disk, Slot slot, const LogHistory& kept) {
+  const LogProgress& applied = disk.checkpoint.logs.at(slot);
+  const auto replica = std::ranges::find(disk.logs, slot, &LogSummary::slot);
+  return kept.conflicts_with(make_entry_history(applied.position, applied.low_water_mark)) ||
+         (replica != disk.logs.end() && kept.conflicts_with(replica->history));
+}
+
 Result<void> check_histories(const Membership& membership, const PresentLogs& logs,
                              const DiskSummaries& disks) {
   for (const auto& [node, disk] : disks) {
@@ -90,11 +97,7 @@ Result<void> check_histories(const Membership& membership, const PresentLogs& lo
       }
     }
     for (Slot slot = 0; slot < kSlotCount; ++slot) {
-      const LogHistory& kept = logs.at(slot).longest.history;
-      const LogProgress& applied = disk.checkpoint.logs.at(slot);
-      const auto replica = std::ranges::find(disk.logs, slot, &LogSummary::slot);
-      if (kept.conflicts_with(make_entry_history(applied.position, applied.low_water_mark)) ||
-          (replica != disk.logs.end() && kept.conflicts_with(replica->history))) {
+      if (has_conflict(disk, slot, logs.at(slot).longest.history)) {
         return make_history_refusal(membership, node, logs.at(slot).holder);
       }
     }
@@ -220,6 +223,17 @@ Result<ForcedRestartPlan> plan_forced_restart(const Membership& membership,
   }
   list.restarts.push_back(std::move(restart));
   return ForcedRestartPlan{std::move(list), held};
+}
+
+bool keeps_all_entries(const ForcedRestartPlan& plan, const DiskSummaries& disks,
+                       const DiskSummary& other_disk) {
+  const PresentLogs logs = find_present_logs(disks);
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    if (has_conflict(other_disk, slot, logs.at(slot).longest.history)) return false;
+  }
+  const std::vector<ForcedRestart>& restarts = other_disk.forced_restarts.restarts;
+  return std::ranges::mismatch(restarts, plan.list.restarts).in1 == restarts.end() &&
+         !plan.list.restarts.back().discards_any_entry(other_disk.held_positions);
 }
 
 }  // namespace quorate

@@ -51,4 +51,8 @@ struct ForcedRestartPlan {
 Result<ForcedRestartPlan> plan_forced_restart(const Membership& membership,
                                               const DiskSummaries& disks, std::uint64_t id);
 
+// Returns whether plan, which was made from disks, keeps every entry of another disk.
+[[nodiscard]] bool keeps_all_entries(const ForcedRestartPlan& plan, const DiskSummaries& disks,
+                                     const DiskSummary& other_disk);
+
 }  // namespace quorate

@@ -140,10 +140,16 @@ std::string describe_quarantine(const std::vector<Participant>& participants) {
                      fmt::join(snapshots, ", "));
 }
 
+std::vector<NodeConfig> list_nodes(const std::vector<Participant>& participants) {
+  std::vector<NodeConfig> nodes;
+  std::ranges::transform(participants, std::back_inserter(nodes), &Participant::node);
+  return nodes;
+}
+
 // participants have the nodes' latest descriptions of their disks.
 Result<ForcedRestartPlan> plan_when_idle(const ClusterConfig& config,
-                                         const std::vector<NodeConfig>& nodes,
                                          std::vector<Participant> participants) {
+  const std::vector<NodeConfig> nodes = list_nodes(participants);
   for (int check_count = 0; check_count < kMaxIdleCheckCount; ++check_count) {
     const Snapshot available = find_available_entries(TRY(collect_disks(participants)));
     if (std::ranges::none_of(participants, is_blocked))
@@ -160,17 +166,47 @@ Result<ForcedRestartPlan> plan_when_idle(const ClusterConfig& config,
       "the logs of the remaining nodes are still growing. Stop the writers or their clients");
 }
 
+// A survivor that a repair had replaced cannot take part, because it has an earlier membership
+// (M1). The plan excludes it if the other nodes hold all its entries.
+Result<ForcedRestartPlan> plan_at_latest_version(const ClusterConfig& config,
+                                                 const std::vector<Participant>& participants) {
+  const Result<void> agreement = check_memberships(participants);
+  if (agreement) return plan_when_idle(config, participants);
+  MembershipVersion latest_version = 0;
+  for (const auto& [node, report] : participants) {
+    latest_version = std::max(latest_version, report.membership.version);
+  }
+  const auto is_replaced = [&](const Participant& participant) {
+    const NodeReport& report = participant.report;
+    return report.membership.version < latest_version && !report.is_fenced && report.disk &&
+           report.disk->held_positions != LogPositions();
+  };
+  std::vector<Participant> replaced;
+  std::vector<Participant> current;
+  std::ranges::partition_copy(participants, std::back_inserter(replaced),
+                              std::back_inserter(current), is_replaced);
+  if (std::ranges::none_of(current, is_blocked)) return Failure(agreement.error());
+  Result<ForcedRestartPlan> plan = plan_when_idle(config, current);
+  if (!plan) return Failure(agreement.error());
+  const DiskSummaries disks = TRY(collect_disks(current));
+  for (const auto& [node, report] : replaced) {
+    if (!report.disk || !keeps_all_entries(*plan, disks, *report.disk))
+      return Failure(agreement.error());
+  }
+  return plan;
+}
+
 Result<ForcedRestartPlan> plan_restart(const ClusterConfig& config,
                                        const std::vector<NodeConfig>& nodes,
                                        const ForceRestartOptions& options) {
   const std::vector<Participant> participants =
       TRY(call_participants(config, nodes, {.describes_disk = true}));
-  TRY(check_memberships(participants));
   if (!options.excluded_names.empty() && std::ranges::none_of(participants, is_blocked)) {
+    TRY(check_memberships(participants));
     return make_restart_refusal(
         "none of the remaining nodes is waiting for one. To declare a rollback, omit --without");
   }
-  Result<ForcedRestartPlan> plan = plan_when_idle(config, nodes, participants);
+  Result<ForcedRestartPlan> plan = plan_at_latest_version(config, participants);
   if (!plan) plan.error()->message += describe_quarantine(participants);
   return plan;
 }
@@ -248,10 +284,18 @@ Result<void> wait_for_markers(const ClusterConfig& config, const std::vector<Nod
 }  // namespace
 
 Result<void> force_restart(const ClusterConfig& config, const ForceRestartOptions& options) {
-  const std::vector<NodeConfig> nodes = TRY(select_participants(config, options));
+  std::vector<NodeConfig> nodes = TRY(select_participants(config, options));
   const ForcedRestartPlan plan = TRY(plan_restart(config, nodes, options));
-  if (const ForcedRestart& restart = plan.list.restarts.back();
-      restart.discards_any_entry(plan.held_positions)) {
+  const ForcedRestart& restart = plan.list.restarts.back();
+  for (const NodeId excluded : restart.excluded_nodes) {
+    const auto node = std::ranges::find(nodes, excluded, &NodeConfig::id);
+    if (node == nodes.end()) continue;
+    fmt::print(stderr,
+               "{} has an earlier membership and no further commit. It rejoins afterwards.\n",
+               node->name);
+    nodes.erase(node);
+  }
+  if (restart.discards_any_entry(plan.held_positions)) {
     for (const NodeConfig& node : nodes) {
       TRY(check_rollback(config, node, restart));
     }
