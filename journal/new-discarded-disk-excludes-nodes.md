@@ -1,4 +1,4 @@
-# A disk of a discarded history excludes current nodes (open)
+# A disk of a discarded history excludes current nodes
 
 ## Found by
 
@@ -14,9 +14,17 @@ If the discarded history had removed nodes, those exit after one of its disks ha
 
 ## Fix
 
-None. It needs [the same confirmation](new-unconfirmed-membership-erases-replicas.md) as a membership. The manual
-gives the remedy, which is to delete every `generations` file.
+After a [declared rollback](declared-rollback.md), the histories differ in their forced restarts. The greeting lists those, and a node
+takes only the cluster file's exclusions from a peer that lacks one of its own. A writer or an empty node starts without any, so it
+discards what it has learned from such peers once it hears of a forced restart.
+
+Requiring equal lists was rejected without code, because a removed node that has missed a forced restart would not learn of its removal.
+
+## Still open
+
+Without the declaration, the discarded disk looks like the only node that has heard of the removal. The manual gives the remedy.
 
 ## Test
 
-None.
+`tests/regressions/discarded_disk_excludes_nodes_after_declaration.py` and `GenerationRegistryTest`.
+`tests/known_issues/discarded_disk_excludes_nodes.py` omits the declaration.

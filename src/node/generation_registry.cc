@@ -16,11 +16,6 @@ constexpr NodeGeneration kRemovedGeneration = kMaxNodeGeneration + 1;
 
 }  // namespace
 
-struct GenerationRegistry::Greeting {
-  NodeGeneration sender_generation = 0;
-  std::vector<Entry> entries;
-};
-
 struct GenerationRegistry::StoredEntries {
   std::uint32_t format_version = kFormatVersion;
   std::vector<Entry> entries;
@@ -69,6 +64,27 @@ void GenerationRegistry::record_config(const std::vector<NodeConfig>& nodes,
     entries.push_back({node, kRemovedGeneration});
   }
   merge_entries(entries);
+  configured_entries_ = std::move(entries);
+}
+
+void GenerationRegistry::record_forced_restarts(const ForcedRestartList& list,
+                                                bool is_history_own) {
+  std::vector<std::uint64_t> ids;
+  std::ranges::transform(list.restarts, std::back_inserter(ids), &ForcedRestart::id);
+  if (std::exchange(forced_restart_ids_, ids) == ids || is_history_own) return;
+  generations_.clear();
+  merge_entries(configured_entries_);
+  for (const auto& [peer, greeting] : greetings_) {
+    merge_greeting(greeting);
+  }
+  store_entries();
+}
+
+void GenerationRegistry::merge_greeting(const Greeting& greeting) {
+  const bool has_own_restarts =
+      std::ranges::mismatch(forced_restart_ids_, greeting.forced_restart_ids).in1 ==
+      forced_restart_ids_.end();
+  merge_entries(has_own_restarts ? greeting.entries : greeting.configured_entries);
 }
 
 void GenerationRegistry::merge_entries(const std::vector<Entry>& entries) {
@@ -143,12 +159,14 @@ Result<void> GenerationRegistry::check_is_listed(NodeId node) const {
 }
 
 std::string GenerationRegistry::create_greeting() const {
-  return encode(Greeting{self_.generation, get_entries()});
+  return encode(
+      Greeting{self_.generation, configured_entries_, get_entries(), forced_restart_ids_});
 }
 
 Result<void> GenerationRegistry::admit_peer(NodeId peer, std::string_view greeting) {
   const Greeting decoded = TRY(decode<Greeting>(greeting));
-  merge_entries(decoded.entries);
+  greetings_[peer] = decoded;
+  merge_greeting(decoded);
   TRY(check_self());
   TRY(check_generation({peer, decoded.sender_generation}));
   return check_is_listed(peer);

@@ -12,7 +12,8 @@ namespace quorate {
 
 // Refuses connections with removed nodes, and with processes whose identity was given to another
 // machine. It knows the highest generation of each node from the cluster file, from commands,
-// from its peers and from its own file.
+// from its peers and from its own file. A peer that lacks one of this node's forced restarts may
+// have a disk of a discarded history, so only the generations of its cluster file count.
 class GenerationRegistry final : public PeerAdmission {
  public:
   // Receives each node whose connection is no longer permitted.
@@ -25,6 +26,10 @@ class GenerationRegistry final : public PeerAdmission {
   void attach_file(std::filesystem::path path);
 
   void record_config(const std::vector<NodeConfig>& nodes, const std::vector<NodeId>& removed_ids);
+
+  // Call it at the start and after each change. is_history_own is whether the node had a WAL at its
+  // start. Otherwise it forgets what it has learned from the peers that lack one of the restarts.
+  void record_forced_restarts(const ForcedRestartList& list, bool is_history_own);
 
   [[nodiscard]] std::vector<KnownNode> get_known_nodes() const;
 
@@ -39,7 +44,12 @@ class GenerationRegistry final : public PeerAdmission {
     NodeId node{};
     NodeGeneration generation = 0;
   };
-  struct Greeting;
+  struct Greeting {
+    NodeGeneration sender_generation = 0;
+    std::vector<Entry> configured_entries;
+    std::vector<Entry> entries;
+    std::vector<std::uint64_t> forced_restart_ids;
+  };
   struct StoredEntries;
 
   [[nodiscard]] NodeGeneration get_generation(NodeId node) const;
@@ -48,6 +58,7 @@ class GenerationRegistry final : public PeerAdmission {
   [[nodiscard]] Result<void> check_is_listed(NodeId node) const;
   Result<void> load_entries(const std::filesystem::path& path);
   void merge_entries(const std::vector<Entry>& entries);
+  void merge_greeting(const Greeting& greeting);
   void store_entries() const;
 
   Entry self_;
@@ -56,6 +67,11 @@ class GenerationRegistry final : public PeerAdmission {
   // Omits generation 0.
   std::map<NodeId, NodeGeneration> generations_;
   std::vector<NodeId> listed_ids_;
+  // Those of the last record_config.
+  std::vector<Entry> configured_entries_;
+  std::vector<std::uint64_t> forced_restart_ids_;
+  // The last one of each peer.
+  std::map<NodeId, Greeting> greetings_;
 };
 
 }  // namespace quorate

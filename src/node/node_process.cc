@@ -30,6 +30,7 @@ namespace {
 constexpr Duration kDrainTimeout = std::chrono::seconds(5);
 constexpr Duration kDigestCallDuration = std::chrono::seconds(1);
 constexpr std::size_t kRollbackCheckBytes = std::size_t{8} << 20U;
+constexpr Duration kForcedRestartPollInterval = std::chrono::milliseconds(100);
 constexpr Duration kCheckpointPollInterval = std::chrono::milliseconds(10);
 
 std::vector<NodeAddress> get_node_addresses(const std::vector<NodeConfig>& nodes) {
@@ -84,6 +85,8 @@ class NodeProcess {
     service_ = TRY(create_service());
     TRY(start_listeners());
     TRY(service_->start());
+    poll_forced_restarts(/*is_history_own=*/node_.role == NodeRole::kStorage &&
+                         service_->get_report().membership.version > 0);
     spdlog::info("started {} in zone {} at {}", get_role_name(node_.role),
                  get_zone_name(node_.zone), format_socket_address(node_.address));
     return {};
@@ -122,6 +125,11 @@ class NodeProcess {
     return DataDirectory::awaits_restore(data_directory_->get_path())
                ? create_restore_service(environment)
                : create_storage_service(environment);
+  }
+
+  void poll_forced_restarts(bool is_history_own) {
+    generations_.record_forced_restarts(service_->get_forced_restarts(), is_history_own);
+    loop_.schedule(kForcedRestartPollInterval, [=, this] { poll_forced_restarts(is_history_own); });
   }
 
   Result<void> start_listeners() {

@@ -73,6 +73,8 @@ class NodeService {
     return make_error(ErrorCode::kFeatureNotSupported, "the node stores no logs");
   }
 
+  [[nodiscard]] virtual ForcedRestartList get_forced_restarts() const { return {}; }
+
   // These can suspend the calling fiber.
   virtual Result<BackupReply> serve_backup(const BackupRequest& /*request*/) {
     return make_error(ErrorCode::kFeatureNotSupported, "the node stores no volume");

@@ -162,6 +162,9 @@ class StorageService final : public NodeService {
   Result<void> force_restart(const ForcedRestartPlan& plan) override {
     return node_.force_restart(plan);
   }
+  [[nodiscard]] ForcedRestartList get_forced_restarts() const override {
+    return node_.get_history_guard().get_forced_restarts();
+  }
   [[nodiscard]] bool is_stale() const override {
     return node_.get_history_guard().is_halted_by(HaltCause::kStaleProcess);
   }

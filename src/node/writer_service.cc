@@ -110,6 +110,9 @@ class WriterService final : public NodeService {
 
   Result<Snapshot> pin_applied_snapshot() override { return engine_.pin_applied_snapshot(); }
 
+  [[nodiscard]] ForcedRestartList get_forced_restarts() const override {
+    return engine_.get_history_guard().get_forced_restarts();
+  }
   [[nodiscard]] bool is_stale() const override {
     return engine_.get_history_guard().is_halted_by(HaltCause::kStaleProcess);
   }

@@ -169,7 +169,7 @@ bool HistoryGuard::admit_packet(NodeId sender, const Packet& packet) {
     handle_forced_restarts(sender, *restarts);
   } else if (packet.history_id != history_id_) {
     foreign_ticks_[sender] = context_.get_tick_count();
-    if (history_id_ != 0) send_forced_restarts(sender);
+    send_forced_restarts(sender);
   } else if (histories != nullptr &&
              (storage_->has_conflict(*histories) ||
               (membership != nullptr && storage_->has_conflict(membership->received)))) {
@@ -248,6 +248,8 @@ std::size_t HistoryGuard::count_holders(std::uint32_t history_id) const {
 void HistoryGuard::handle_forced_restarts(NodeId sender, const ForcedRestartNotice& notice) {
   const std::uint32_t history_id = compute_history_id(notice.list);
   peer_notices_[sender] = {history_id, notice.sender_state};
+  // The sender may have a discarded membership, and so send this node nothing else.
+  if (notice.list.restarts.size() < forced_restarts_.restarts.size()) send_forced_restarts(sender);
   if (notice.list.restarts.size() <= forced_restarts_.restarts.size()) return;
   const std::size_t holder_count = count_holders(history_id);
   bool is_confirmed = notice.sender_state == SenderState::kActive || holder_count >= kQuorum;

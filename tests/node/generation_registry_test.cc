@@ -75,6 +75,31 @@ TEST_F(GenerationRegistryTest, ProcessThatWasDeclaredDeadRefusesEvenUninformedPe
   EXPECT_FALSE(start_node(old_config_, "s5").check_self());
 }
 
+TEST_F(GenerationRegistryTest, ForcedRestartSeparatesTheRemovalsOfADiscardedHistory) {
+  const ForcedRestartList restarts{{ForcedRestart{.id = 42}}};
+  const GenerationRegistry removed = start_node(old_config_, "s5");
+  start_node(removed_config_, "s1");
+  const GenerationRegistry discarded = start_node(old_config_, "s1");
+  GenerationRegistry copy = start_node(old_config_, "s0");
+  copy.record_forced_restarts(restarts, /*is_history_own=*/true);
+  EXPECT_EQ(connect_nodes(copy, discarded, "s1"), "admitted");
+  EXPECT_EQ(connect_nodes(copy, removed, "s5"), "admitted");
+
+  GenerationRegistry writer = start_node(old_config_, "w0");
+  EXPECT_EQ(connect_nodes(writer, discarded, "s1"), "admitted");
+  EXPECT_THAT(connect_nodes(writer, removed, "s5"), HasSubstr("was removed"));
+  writer.record_forced_restarts(restarts, /*is_history_own=*/false);
+  EXPECT_EQ(connect_nodes(writer, removed, "s5"), "admitted");
+
+  // A cluster file counts in any history.
+  EXPECT_EQ(connect_nodes(copy, start_node(removed_config_, "w1"), "w1"), "admitted");
+  EXPECT_THAT(connect_nodes(copy, removed, "s5"), HasSubstr("was removed"));
+  GenerationRegistry empty = start_node(old_config_, "s2");
+  EXPECT_EQ(connect_nodes(empty, copy, "s0"), "admitted");
+  empty.record_forced_restarts(restarts, /*is_history_own=*/false);
+  EXPECT_THAT(connect_nodes(empty, removed, "s5"), HasSubstr("was removed"));
+}
+
 TEST_F(GenerationRegistryTest, GapInTheIdsIsARemovalThatDoesNotSpread) {
   ClusterConfig config = old_config_;
   std::erase_if(config.nodes, [](const NodeConfig& node) {

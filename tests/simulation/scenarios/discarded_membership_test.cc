@@ -549,6 +549,32 @@ TEST_F(DiscardedMembershipTest, NodeWithoutAWalDoesNotAdoptIt) {
   expect_intact_copies(2);
 }
 
+TEST_F(DiscardedMembershipTest, WriterLeavesItAfterADeclaredRollback) {
+  restart(old_nodes_);
+  wait_until_ready(old_nodes_);
+  ASSERT_EQ(force_restart(get_cluster(), old_nodes_), "");
+  run_for(2s);
+  // The discarded history has removed the old nodes, so the writer sends them no request.
+  Membership membership = get_cluster().get_placement().get_membership();
+  ++membership.version;
+  std::erase_if(membership.members, [](const Member& member) { return member.is_draining; });
+  const std::vector<RuleId> isolation = isolate({kWriterA});
+  restart({kWriterA});
+  get_cluster().get_network().inject(
+      added_nodes_.front(), kWriterA,
+      encode(Packet{Placement(membership).get_id(), MembershipNotice{.membership = membership}}), 1ms);
+  run_for(1s);
+  remove_rules(isolation);
+  run_for(1s);
+  ASSERT_TRUE(get_cluster().find_writer(kWriterA)->engine.get_history_guard().is_halted_by(
+      HaltCause::kStaleProcess));
+  restart(added_nodes_);
+  run_for(1s);
+  restart({kWriterA});
+  wait_until_ready({kWriterA});
+  EXPECT_EQ(read_number(kWriterA, kX), 1);
+}
+
 // These disks equal those of nodes that were down during the moves.
 TEST_F(DiscardedMembershipTest, CopyThatHasNotContinuedAdoptsItThroughAWriter) {
   restart(added_nodes_);
