@@ -32,8 +32,9 @@ std::optional<RestartWait> find_restart_wait(const ClusterStatus& status) {
     }
   }
   if (wait.awaited_names.empty()) return std::nullopt;
-  wait.force_command = fmt::format("quorate cluster force-restart {} --without {} --accept-data-loss",
-                                   status.location_option, fmt::join(absent_names, ","));
+  wait.force_command =
+      fmt::format("quorate cluster force-restart {} --without {} --accept-data-loss",
+                  status.location_option, fmt::join(absent_names, ","));
   wait.lacks_quorum = std::ranges::any_of(status.membership.groups, [&](const ReplicaGroup& group) {
     const auto is_present = [&](const Assignment& replica) {
       return present_nodes.test(get_node_index(replica.node));
@@ -50,10 +51,13 @@ std::string RestartWait::format_description() const {
       "Start each, with an empty directory if its disk is lost.\n",
       fmt::join(awaited_names, ", "));
   if (lacks_quorum) {
-    return text + "Once four replicas of every group run, this status shows how to force the restart.\n";
+    return text +
+           "Once four replicas of every group run, this status shows how to force the restart.\n";
   }
-  return text + fmt::format("If that is impossible, this ends the wait, and may lose the latest commits:\n  {}\n",
-                            force_command);
+  return text +
+         fmt::format(
+             "If that is impossible, this ends the wait, and may lose the latest commits:\n  {}\n",
+             force_command);
 }
 
 }  // namespace quorate

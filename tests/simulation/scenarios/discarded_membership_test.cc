@@ -562,7 +562,8 @@ TEST_F(DiscardedMembershipTest, WriterLeavesItAfterADeclaredRollback) {
   restart({kWriterA});
   get_cluster().get_network().inject(
       added_nodes_.front(), kWriterA,
-      encode(Packet{Placement(membership).get_id(), MembershipNotice{.membership = membership}}), 1ms);
+      encode(Packet{Placement(membership).get_id(), MembershipNotice{.membership = membership}}),
+      1ms);
   run_for(1s);
   remove_rules(isolation);
   run_for(1s);
