@@ -129,6 +129,8 @@ rocksdb::BlockBasedTableOptions create_table_options(std::size_t cache_bytes) {
   return options;
 }
 
+}  // namespace
+
 // A status has the operation and errno only as text. File systems report an unreadable sector as
 // EIO, and a failed checksum of their own as EBADMSG or EUCLEAN.
 bool is_media_error(const std::string& message) {
@@ -137,8 +139,6 @@ bool is_media_error(const std::string& message) {
            return absl::StrContains(message, std::generic_category().message(error_number));
          });
 }
-
-}  // namespace
 
 rocksdb::Options create_rocksdb_options(KeyValueStore::MergeFunction merge,
                                         std::size_t cache_bytes) {

@@ -19,4 +19,7 @@ rocksdb::ReadOptions create_read_options(bool fills_cache);
 // Damaged, missing and unreadable data is kDataCorrupted.
 Result<void> convert_status(const rocksdb::Status& status);
 
+// Returns whether the message of a status reports that the device has failed a read.
+bool is_media_error(const std::string& message);
+
 }  // namespace quorate

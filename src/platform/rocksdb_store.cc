@@ -1,6 +1,7 @@
 #include "platform/rocksdb_store.h"
 
 #include <absl/functional/function_ref.h>
+#include <absl/strings/match.h>
 #include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
 #include <rocksdb/sst_file_writer.h>
@@ -30,6 +31,7 @@ constexpr Duration kMaxReadDelay = std::chrono::microseconds(300);
 constexpr int kMaxLevelZeroFiles = 32;
 // A key that has shrunk to this size is unlikely to be written, and so compacted, again.
 constexpr std::size_t kMaxTombstoneBytes = 64;
+constexpr int kMetadataReadAttemptCount = 8;
 
 // The bytes that this thread's merges have reduced to tombstones.
 thread_local std::size_t erased_byte_count = 0;
@@ -230,10 +232,39 @@ class RocksDbStore final : public LocalKeyValueStore {
       if (opened.error()->code != ErrorCode::kDataCorrupted) return Failure(opened.error());
       close_database();
       if (TRY(quarantine_.detach_damaged_tables(opened.error()->message))) continue;
-      if (std::exchange(has_rebuilt, true)) return Failure(opened.error());
+      if (std::exchange(has_rebuilt, true) ||
+          (is_media_error(opened.error()->message) && !TRY(has_unreadable_metadata()))) {
+        return Failure(opened.error());
+      }
       TRY(quarantine_.detach_all_tables(opened.error()->message));
       last_sequence_ = 0;
     }
+  }
+
+  // Returns whether a file other than a table stays unreadable while the device reads a new file.
+  // A rebuild marks every key as lost for good, so transient errors on all replicas must not cause
+  // one.
+  Result<bool> has_unreadable_metadata() {
+    for (int attempt = 0; attempt < kMetadataReadAttemptCount; ++attempt) {
+      TRY(probe_device());
+      const Result<void> opened = open_database();
+      close_database();
+      if (opened || !is_media_error(opened.error()->message) ||
+          absl::StrContains(opened.error()->message, ".sst")) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  Result<void> probe_device() {
+    const std::filesystem::path path = directory_ / "read-probe";
+    std::string contents = "probe";
+    TRY(replace_file(path, contents));
+    evict_cached_file(path);
+    const rocksdb::Status status = rocksdb::ReadFileToString(options_.env, path, &contents);
+    TRY(remove_file_durably(path));
+    return convert_status(status);
   }
 
   Result<void> execute_clear() {

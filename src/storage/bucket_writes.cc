@@ -52,10 +52,21 @@ void BucketWrites::add_lost_writes(std::uint64_t write_count) {
   total_ += write_count;
 }
 
+void BucketWrites::skip_numbers(std::uint64_t random_value) {
+  // Exceeds the writes of any bucket. The random part avoids the numbers after an earlier skip,
+  // which may all be unreadable.
+  constexpr std::uint64_t kMinDistance = std::uint64_t{1} << 40U;
+  const MutexLock lock(mutex_);
+  for (const auto& [first_page, numbers] : numbers_) {
+    first_number_ = std::max(first_number_, numbers.last);
+  }
+  first_number_ += kMinDistance + random_value % kMinDistance;
+}
+
 std::uint64_t BucketWrites::add_write(PageId first_page) {
   const MutexLock lock(mutex_);
   pending_buckets_.push_back(first_page);
-  return numbers_[first_page].last + 1;
+  return std::max(numbers_[first_page].last + 1, first_number_);
 }
 
 void BucketWrites::finish_batch(bool has_succeeded) {
@@ -65,7 +76,7 @@ void BucketWrites::finish_batch(bool has_succeeded) {
   total_ += buckets.size();
   for (const PageId first_page : buckets) {
     Numbers& numbers = numbers_[first_page];
-    ++numbers.last;
+    numbers.last = std::max(numbers.last + 1, first_number_);
     ++numbers.count;
   }
 }

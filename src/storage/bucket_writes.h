@@ -21,6 +21,10 @@ class BucketWrites {
   [[nodiscard]] std::uint64_t get_total() const;
   [[nodiscard]] std::uint64_t get_finished_total() const;
   void add_lost_writes(std::uint64_t write_count);
+  // Starts all later numbers at a large distance, derived from random_value, above the known ones.
+  // An unreadable file may be salvaged later, and a write that shared a number with one of that
+  // file's would then count as lost.
+  void skip_numbers(std::uint64_t random_value);
 
   // Returns the number of the current batch's write of the bucket that starts at first_page.
   std::uint64_t add_write(PageId first_page);
@@ -42,6 +46,7 @@ class BucketWrites {
 
   mutable Mutex mutex_;
   NumbersByBucket numbers_ ABSL_GUARDED_BY(mutex_);
+  std::uint64_t first_number_ ABSL_GUARDED_BY(mutex_) = 1;
   std::uint64_t total_ ABSL_GUARDED_BY(mutex_) = 0;
   std::vector<PageId> pending_buckets_ ABSL_GUARDED_BY(mutex_);
 };

@@ -179,6 +179,8 @@ void PageDatabase::check_checkpoint_numbers(DirectorySummary directory,
   const bool lacks_write = writes->get_total() + lost_write_count_ < write_count;
   if (lacks_write) lost_write_count_ = write_count - writes->get_total();
   writes->add_lost_writes(lost_write_count_);
+  const bool is_directory_key_lost = is_any_key_lost(lost_keys, get_directory_keys());
+  if (is_directory_key_lost) writes->skip_numbers(loop_.generate_random());
   bucket_writes_ = std::move(writes);
 
   lacks_checkpoint_numbers_ = lacks_batch || lacks_write;
@@ -186,7 +188,7 @@ void PageDatabase::check_checkpoint_numbers(DirectorySummary directory,
                 [](const VersionRun& run) { return run.page >= kCheckpointCounterPage; });
   if ((lacks_batch &&
        !is_key_lost(lost_keys, make_store_key(KeyKind::kBucket, kCheckpointCounterPage))) ||
-      (lacks_write && !is_any_key_lost(lost_keys, get_directory_keys()))) {
+      (lacks_write && !is_directory_key_lost)) {
     add_damage({PageId::kNone, kLastPage}, "may lack the versions of a lost file");
   }
 }

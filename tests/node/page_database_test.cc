@@ -2,6 +2,7 @@
 
 #include "storage/page_database.h"
 
+#include <absl/strings/match.h>
 #include <gtest/gtest.h>
 
 #include "page/redo.h"
@@ -196,6 +197,51 @@ TEST_F(LostDirectoryEntryTest, DamageOutlastsLaterWritesAndEndsWithTheRepair) {
   roll_back_pages(1);
   restart_database();
   EXPECT_FALSE(is_damaged());
+}
+
+class TemporarilyUnreadableFileTest : public PageDatabaseTest {
+ protected:
+  void SetUp() override {
+    restart_database();
+    import_version(1);
+    write_checkpoint(1);
+  }
+
+  // RocksDB cannot open a table whose last byte has changed.
+  static void toggle_readability(const std::filesystem::path& table) {
+    ASSERT_TRUE(is_success(flip_bit(table, std::filesystem::file_size(table) - 1)));
+  }
+
+  static void toggle_readability_of_tables(const std::filesystem::path& directory) {
+    for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+      if (absl::StrContains(entry.path().filename().native(), ".sst")) toggle_readability(entry);
+    }
+  }
+
+  void expect_no_damage_once_readable() {
+    ASSERT_TRUE(database_->has_lost_keys());
+    import_version(2);
+    write_checkpoint(2);
+    toggle_readability_of_tables(directory_.get_path() / "damaged");
+
+    restart_database();
+    EXPECT_FALSE(database_->has_lost_keys());
+    EXPECT_EQ(database_->get_damage().get_range_count(), 0);
+  }
+};
+
+TEST_F(TemporarilyUnreadableFileTest, WritesWithoutOneFileLeaveNoDamage) {
+  toggle_readability(find_file(".sst"));
+  restart_database();
+  expect_no_damage_once_readable();
+}
+
+TEST_F(TemporarilyUnreadableFileTest, WritesAfterReopeningWithoutAnyFileLeaveNoDamage) {
+  toggle_readability_of_tables(directory_.get_path());
+  database_->open();
+  ASSERT_TRUE(run_with_timeout(
+      loop_, [&] { return database_->has_lost_keys(); }, std::chrono::seconds(60)));
+  expect_no_damage_once_readable();
 }
 
 TEST_F(PageDatabaseTest, SalvageAfterARollbackRestoresNoDiscardedVersion) {

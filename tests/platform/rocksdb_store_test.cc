@@ -9,7 +9,9 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <climits>
 #include <csignal>
+#include <cstdio>
 #include <map>
 #include <random>
 #include <thread>
@@ -32,6 +34,23 @@ int run_sync(int system_call, int descriptor) {
   return -1;
 }
 
+// After successful_read_count reads, failing_read_count reads fail with EIO.
+std::atomic<int> successful_read_count = 0;
+std::atomic<int> failing_read_count = 0;
+std::atomic<bool> is_manifest_unreadable = false;
+
+bool is_manifest(FILE* stream) {
+  const std::string link_path = fmt::format("/proc/self/fd/{}", fileno(stream));
+  return std::filesystem::read_symlink(link_path).filename().native().starts_with("MANIFEST");
+}
+
+bool inject_read_error() {
+  if (failing_read_count <= 0 || successful_read_count-- > 0) return false;
+  --failing_read_count;
+  errno = EIO;
+  return true;
+}
+
 }  // namespace
 
 // These replace the C library's functions.
@@ -41,6 +60,18 @@ extern "C" int fsync(int descriptor) {
 }
 extern "C" int fdatasync(int descriptor) {
   return run_sync(SYS_fdatasync, descriptor);
+}
+extern "C" ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
+  return inject_read_error() ? -1 : syscall(SYS_pread64, descriptor, buffer, size, offset);
+}
+// RocksDB reads its manifest with fread_unlocked, which <cstdio> may define inline.
+extern "C" size_t read_stream(void* buffer, size_t size, size_t count,
+                              FILE* stream) asm("fread_unlocked");
+extern "C" size_t read_stream(void* buffer, size_t size, size_t count, FILE* stream) {
+  const bool is_unreadable = is_manifest_unreadable && is_manifest(stream);
+  if (!is_unreadable && !inject_read_error()) return fread(buffer, size, count, stream);
+  errno = EIO;
+  return 0;
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)
 
@@ -496,6 +527,43 @@ TEST_F(RocksDbStoreTest, FailureOfAnySyncLosesNothing) {
     restart_store();
     ASSERT_EQ(count_lost_entries(entries), 0) << sync_count;
   }
+}
+
+// The parameter is the number of consecutive reads that fail.
+class TransientReadErrorTest : public RocksDbStoreTest, public testing::WithParamInterface<int> {};
+
+TEST_P(TransientReadErrorTest, ErrorsAtAnyStepOfASalvageLoseNothing) {
+  // A salvage may merge a value twice.
+  merge_ = [](auto /*key*/, auto values) { return std::string(values.back()); };
+  restart_store();
+  const Entries entries = generate_entries(0, 20);
+  ASSERT_TRUE(is_success(write_entries(entries)));
+  const auto fail = [&](auto& /*reader*/) -> Result<int> {
+    return make_error(ErrorCode::kDataCorrupted, "cannot read {}", find_file(".sst").native());
+  };
+  for (int read_count = 0;; ++read_count) {
+    ASSERT_FALSE(run_query<int>(fail));
+    successful_read_count = read_count;
+    failing_read_count = GetParam();
+    std::ignore = open_store();
+    if (failing_read_count.exchange(0) == GetParam()) break;
+    ASSERT_TRUE(open_store().value().empty()) << read_count;
+    for (const auto& [key, value] : entries) {
+      ASSERT_TRUE(read_value(key).value() == value) << key << " after " << read_count;
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(FailingReadCounts, TransientReadErrorTest, testing::Values(1, 3, INT_MAX));
+
+TEST_F(RocksDbStoreTest, ManifestThatAloneStaysUnreadableIsRebuilt) {
+  ASSERT_TRUE(is_success(write_entries({{"key", "value"}})));
+  is_manifest_unreadable = true;
+  std::ignore = open_store();
+  is_manifest_unreadable = false;
+
+  EXPECT_EQ(open_store().value(), LostKeys{KeyValueStore::get_all_keys()});
+  EXPECT_EQ(read_value("key").value(), "value");
 }
 
 TEST_F(RocksDbStoreTest, WritesResumeWhenSpaceReturns) {
