@@ -8,8 +8,17 @@ namespace quorate {
 namespace {
 
 constexpr std::uint64_t kWriterReportLifetimeTicks = 250;
+// Longer than the interval between checkpoint reports in the largest cluster.
+constexpr std::uint64_t kSilentNodeTicks = 150;
 // Longer than a writer that starts takes to connect.
 constexpr std::uint64_t kMaxRelayedHeartbeatCount = 15;
+
+bool have_same_logs(const Placement& placement, NodeId first, NodeId second) {
+  return std::ranges::all_of(std::views::iota(Slot{0}, Slot{kSlotCount}), [&](Slot slot) {
+    return placement.find_log_replica(slot, first).has_value() ==
+           placement.find_log_replica(slot, second).has_value();
+  });
+}
 
 }  // namespace
 
@@ -85,6 +94,25 @@ Snapshot ClusterProgress::get_consumed_entries() const {
   Snapshot consumed = get_archived_entries();
   for (const std::vector<NodeId>& nodes : context_.get_placement().get_node_classes()) {
     consumed.intersect(get_consumed_entries(nodes));
+  }
+  return consumed;
+}
+
+Snapshot ClusterProgress::get_entries_consumed_by_live_nodes() const {
+  const auto is_live = [&](NodeId node) {
+    const std::uint64_t report_tick = report_ticks_.contains(node) ? report_ticks_.at(node) : 0;
+    return context_.get_tick_count() - report_tick < kSilentNodeTicks;
+  };
+  Snapshot consumed = get_archived_entries();
+  const Placement& placement = context_.get_placement();
+  for (const std::vector<NodeId>& nodes : placement.get_node_classes()) {
+    const bool has_same_segments = std::ranges::count(nodes, context_.get_self()) > 0;
+    for (const NodeId node : nodes) {
+      if (!has_same_segments || is_live(node) ||
+          !have_same_logs(placement, node, context_.get_self())) {
+        consumed.intersect(get_consumed_entries({&node, 1}));
+      }
+    }
   }
   return consumed;
 }

@@ -25,6 +25,7 @@ class ClusterProgress {
 
   void handle(NodeId sender, const CheckpointReport& report) {
     reports_[sender] = report;
+    report_ticks_[sender] = context_.get_tick_count();
     archive_holds_.merge_reports(report.archive_holds, context_.get_time());
   }
   void handle(NodeId sender, const Heartbeat& heartbeat);
@@ -42,6 +43,9 @@ class ClusterProgress {
 
   // Returns the entries that no replica, learner or archiver will read any more.
   [[nodiscard]] Snapshot get_consumed_entries() const;
+  // Like get_consumed_entries, but ignores the nodes that have been silent for a few seconds,
+  // unless they hold other groups than this node: a salvage from both would need the entries (R5).
+  [[nodiscard]] Snapshot get_entries_consumed_by_live_nodes() const;
   // Returns the entries that no replica or learner will read from the cold logs.
   [[nodiscard]] Snapshot get_backfilled_entries() const;
   // Returns the entries that each of nodes has checkpointed, gaps notwithstanding.
@@ -69,6 +73,8 @@ class ClusterProgress {
   // One segment of each distinct replica set.
   std::vector<SegmentId> representative_segments_;
   std::map<NodeId, CheckpointReport> reports_;
+  // When each node last reported, under any membership.
+  std::map<NodeId, std::uint64_t> report_ticks_;
   std::map<NodeId, WriterReport> writers_;
   ArchiveHolds archive_holds_;
 };

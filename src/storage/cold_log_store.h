@@ -29,6 +29,7 @@ class ColdLogStore {
 
   // Sets the space that the files may take. Before the first call, they neither grow nor shrink.
   void set_capacity(std::uint64_t byte_count) { capacity_ = byte_count; }
+  [[nodiscard]] std::uint64_t get_capacity() const { return capacity_.value_or(0); }
   [[nodiscard]] bool accepts_entries() const;
   // Returns the size of the files.
   [[nodiscard]] std::uint64_t get_bytes() const;

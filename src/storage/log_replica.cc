@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "storage/record_filter.h"
 
 namespace quorate {
 namespace {
@@ -12,6 +13,19 @@ constexpr std::size_t kMaxBufferedAppendBytes = std::size_t{8} << 20U;
 constexpr std::size_t kMaxWatchedBytes = std::size_t{32} << 10U;
 // Replicas start closing an epoch one after another, so that their elections rarely collide.
 constexpr std::uint64_t kClosingStaggerTicks = 2;
+
+// A storage node needs only the records of its segments. By M1, it has the same placement.
+void remove_unstored_records(const Placement& placement, NodeId requester,
+                             std::vector<LogEntry>& entries) {
+  if (std::ranges::count(placement.get_storage_nodes(), requester) == 0 ||
+      placement.get_storage_nodes().size() == kReplicaCount) {
+    return;
+  }
+  for (LogEntry& entry : entries) {
+    entry.attempts = filter_records(
+        entry.attempts, [&](PageId page) { return placement.stores_page(requester, page); });
+  }
+}
 
 }  // namespace
 
@@ -240,6 +254,7 @@ void LogReplica::answer_fetches() {
       reply.announcement = {request.after_index, bytes};
     } else {
       reply.entries = entries.read_entries(previous_index, transfer_bytes_, false);
+      remove_unstored_records(context_.get_placement(), requester, reply.entries);
     }
     if (previous_index > request.after_index) {
       reply.skipped_through = entries.get_header(previous_index);

@@ -400,10 +400,11 @@ void LogStore::truncate_logs(const Checkpoint& checkpoint) {
   if (get_bytes() <= std::midpoint(options_.log_retention_bytes, options_.max_log_bytes)) {
     permitted.intersect(get_indexes(checkpoint.logs));
   }
+  // A salvage may have to discard the entries after the closed snapshot (R5).
+  Snapshot closed = checkpoint.closed_snapshot;
+  closed.intersect(progress_.get_oldest_snapshot().value_or(closed));
   Snapshot unneeded = progress_.get_consumed_entries();
-  unneeded.intersect(progress_.get_oldest_snapshot().value_or(unneeded));
-  // A salvage may have to discard the later entries (R5).
-  unneeded.intersect(checkpoint.closed_snapshot);
+  unneeded.intersect(closed);
 
   // Frames are padded, so small entries fill the disk long before the memory.
   const std::size_t max_file_count = get_max_file_count();
@@ -414,6 +415,16 @@ void LogStore::truncate_logs(const Checkpoint& checkpoint) {
   }
   unneeded.intersect(permitted);
   drop_entries(unneeded, /*retained_bytes=*/0);
+
+  // A node that returns votes only once it has read the entries in memory, but it backfills the
+  // cold ones later.
+  constexpr std::size_t kSilentNodeDivisor = 64;
+  if (cold_logs_.accepts_entries() && cold_logs_.get_capacity() > options_.log_retention_bytes) {
+    Snapshot cold = progress_.get_entries_consumed_by_live_nodes();
+    cold.intersect(closed);
+    cold.intersect(permitted);
+    drop_entries(cold, options_.log_retention_bytes / kSilentNodeDivisor);
+  }
   archived.intersect(permitted);
   if (drop_entries(archived, options_.log_retention_bytes))
     PROBE("log.truncated_past_lagging_node");

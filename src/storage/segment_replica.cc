@@ -32,6 +32,7 @@ SegmentReplica::SegmentReplica(NodeContext& context, const StorageOptions& optio
       inventory_(database.get_checkpoint(), options.max_gap_count),
       backfiller_(context, pages_, inventory_),
       copier_(context, options, database, inventory_, backfiller_, progress),
+      hot_page_copier_(context, options, database, inventory_, progress),
       repairer_(context, options, database, inventory_, progress),
       scrubber_(context, database, options.scrub_bytes),
       legacy_check_(context, database, progress, options),
@@ -56,6 +57,7 @@ void SegmentReplica::handle_membership_change() {
     }
   }
   copier_.handle_membership_change();
+  hot_page_copier_.forget_copies();
   fence_.record_promotion(placement.get_promotion_version(context_.get_self()));
   prober_.discard_rounds();
 }
@@ -129,6 +131,7 @@ void SegmentReplica::tick() {
   legacy_check_.tick();
   if (is_history_confirmed()) backfiller_.tick();
   copier_.tick();
+  hot_page_copier_.tick();
   repair_damage();
   pages_.checkpoint_if_due(
       get_applied(), [&] { return make_checkpoint(); }, is_checkpoint_urgent());
@@ -267,6 +270,7 @@ void SegmentReplica::skip_through(Slot slot, const EntryHeader& header) {
   }
   PROBE("segments.skipped_truncated_entries");
   pages_.raise_floor(last_skipped);
+  hot_page_copier_.forget_copies();
   advance(slot, get_progress(header));
 }
 
@@ -275,6 +279,7 @@ void SegmentReplica::apply_attempt(Slot slot, LogPosition position, const Attemp
     if (record.kind == RecordKind::kWrite &&
         context_.get_placement().stores_page(context_.get_self(), record.page)) {
       salvage_retention_.record_redo(record.redo.size());
+      hot_page_copier_.record_version(record.page, record.base_version + 1);
       pages_.add(record.page, {.version = record.base_version + 1,
                                .origin = {.slot = slot, .index = position.index},
                                .redo = record.redo});

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "protocol/log_fetcher.h"
+#include "storage/hot_page_copier.h"
 #include "storage/legacy_page_check.h"
 #include "storage/page_copier.h"
 #include "storage/page_repairer.h"
@@ -42,8 +43,8 @@ class SegmentReplica final : private LogConsumer {
   // Returns the stored segments that are not complete both in memory and on disk, or are damaged.
   [[nodiscard]] std::vector<SegmentId> get_incomplete_segments() const;
   [[nodiscard]] std::uint64_t get_copied_bytes() const {
-    return copier_.get_copied_bytes() + repairer_.get_copied_bytes() +
-           backfiller_.get_copied_bytes();
+    return copier_.get_copied_bytes() + hot_page_copier_.get_copied_bytes() +
+           repairer_.get_copied_bytes() + backfiller_.get_copied_bytes();
   }
   [[nodiscard]] const PageScrubber& get_scrubber() const { return scrubber_; }
 
@@ -84,6 +85,7 @@ class SegmentReplica final : private LogConsumer {
   void handle(NodeId sender, CopyPagesReply reply) {
     legacy_check_.handle(sender, reply);
     copier_.handle(reply);
+    hot_page_copier_.handle(reply);
     repairer_.handle(reply);
   }
   void handle(NodeId sender, PageComparison comparison) {
@@ -138,6 +140,7 @@ class SegmentReplica final : private LogConsumer {
   SegmentInventory inventory_;
   LogBackfiller backfiller_;
   PageCopier copier_;
+  HotPageCopier hot_page_copier_;
   PageRepairer repairer_;
   PageScrubber scrubber_;
   LegacyPageCheck legacy_check_;

@@ -47,6 +47,9 @@ struct StorageOptions {
   // Limits how fast a node reads pages from its peers, so that repairs leave commits their latency.
   std::size_t copy_bytes_per_second = std::size_t{64} << 20U;
 
+  // A page of a segment with a gap is copied early once this many low bits of its version are zero.
+  std::size_t hot_page_version_bits = 12;
+
   // How much of the page store is verified every 100 ms. It rises to 20 times this in a large
   // store.
   std::size_t scrub_bytes = std::size_t{128} << 10U;

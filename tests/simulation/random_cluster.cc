@@ -25,6 +25,7 @@ ClusterOptions draw_cluster_options(FaultProfile profile, Random& random) {
         options.storage.log_retention_bytes + random.draw_size(16 * 1024, 16 * 1024 * 1024);
     options.storage.silent_writer_timeout = random.draw_duration(500ms, 10s);
     options.storage.checkpoint_bytes = random.draw_size(1024, 1024 * 1024);
+    options.storage.hot_page_version_bits = random.draw_between(2, 10);
     if (random.draw_bool(0.2)) options.storage.max_gap_count = random.draw_between(1, 3);
     if (random.draw_bool(0.7)) {
       options.cold_log_capacity = random.draw_size(kDiskBlockBytes, 64 * 1024 * 1024);

@@ -1,6 +1,10 @@
 #include "tests/simulation/cluster/protocol_observer.h"
 
+#include <set>
+
 #include "protocol/clock_step.h"
+#include "storage/record_filter.h"
+#include "tests/simulation/cluster/simulated_cluster.h"
 
 namespace quorate::simulation {
 
@@ -19,7 +23,7 @@ void ProtocolObserver::observe(const Envelope& envelope) {
   } else if (const auto* fetched = envelope.get_if<FetchReply>()) {
     if (fetched->skipped_through) record_chosen(fetched->slot, fetched->skipped_through->position);
     for (const LogEntry& entry : fetched->entries) {
-      check_copy(fetched->slot, entry);
+      check_copy(fetched->slot, entry, is_storage_node(envelope.destination));
       record_chosen(fetched->slot, entry.header.position);
     }
   } else if (const auto* copied = envelope.get_if<CopyLogReply>()) {
@@ -84,11 +88,24 @@ void ProtocolObserver::record_append(NodeId sender, const AppendRequest& request
   }
 }
 
-void ProtocolObserver::check_copy(Slot slot, const LogEntry& entry) const {
+void ProtocolObserver::check_copy(Slot slot, const LogEntry& entry, bool may_omit_segments) const {
   const LogPosition position = entry.header.position;
   const auto original = logs_.at(slot).appended.find(position);
+  const auto has_same_attempts = [&](const std::string& attempts) {
+    if (!may_omit_segments || attempts == entry.attempts) return attempts == entry.attempts;
+    // The page oracle notices if the destination stores an omitted segment.
+    std::set<SegmentId> segments;
+    for_each_attempt(entry.attempts, [&](const AttemptRecords& attempt) {
+      for (const Record& record : attempt.records) {
+        segments.insert(get_segment(record.page));
+      }
+    });
+    return entry.attempts == filter_records(attempts, [&](PageId page) {
+             return segments.contains(get_segment(page));
+           });
+  };
   CHECK(original != logs_.at(slot).appended.end() &&
-            original->second.entry.attempts == entry.attempts &&
+            has_same_attempts(original->second.entry.attempts) &&
             encode(original->second.entry.header) == encode(entry.header),
         "entry {}:{} of log {} differs from what was first appended", position.epoch,
         position.index, slot);

@@ -3,7 +3,7 @@
 #include <ranges>
 
 #include "storage/cold_log_file.h"
-#include "tests/simulation/scenarios/scenario.h"
+#include "tests/simulation/scenarios/stored_revisions.h"
 
 namespace quorate::simulation {
 namespace {
@@ -112,6 +112,47 @@ TEST_F(LongOutageTest, FurtherGapDoesNotRestartAPageCopy) {
   expect_recovery(std::int64_t{2} * kCommitCount);
 }
 
+TEST_F(LongOutageTest, PagesThatWereReadBeforeAGapDoNotFillIt) {
+  commit_without({kReturningNode});
+  const RuleId held_pages = hold<CopyPagesReply>(kAnyNode, {kReturningNode});
+  restart({kReturningNode});
+  run_for(2s);
+  const std::vector<RuleId> rules = stall_catch_up();
+  const RuleId isolation = drop(kAnyNode, {kReturningNode});
+  expect_steady_commits();
+  remove_rule(isolation);
+  run_for(2s);
+
+  remove_rule(held_pages);
+  run_for(1s);
+  EXPECT_GT(get_storage_status(kReturningNode).copied_bytes, 0);
+  EXPECT_FALSE(get_storage_status(kReturningNode).is_serving_pages);
+  remove_rules(rules);
+  expect_recovery(std::int64_t{2} * kCommitCount);
+}
+
+class HotPageInGapTest : public LongOutageTest {
+  void adjust_options(ClusterOptions& options) override {
+    LongOutageTest::adjust_options(options);
+    options.storage.hot_page_version_bits = 6;
+  }
+};
+
+TEST_F(HotPageInGapTest, HistoryStaysBoundedWhileTheSegmentIsCopied) {
+  commit_without({kReturningNode});
+  add_rule<CopyPagesRequest>(kAnyNode, kAnyNode, [](const Envelope& envelope) {
+    const PageRange pages = envelope.get_if<CopyPagesRequest>()->pages;
+    return pages.first == pages.last;
+  });
+  restart({kReturningNode});
+  for (int count = 0; count < 20; ++count) {
+    expect_steady_commits();
+  }
+  ASSERT_FALSE(get_cluster().is_ready(kReturningNode));
+  EXPECT_LT(count_stored_revisions(get_cluster().get_device(kReturningNode).image, kX),
+            5 * kCommitCount);
+}
+
 class GapLimitTest : public LongOutageTest {
   void adjust_options(ClusterOptions& options) override {
     LongOutageTest::adjust_options(options);
@@ -187,7 +228,11 @@ TEST_F(ColdLogTest, FilesOfAnotherHistoryAreNotServed) {
   for (const NodeId node : get_other_storage({kReturningNode})) {
     std::ranges::fill(std::views::values(get_cold_files(node)), contents);
   }
+  const RuleId no_pages = drop<CopyPagesRequest>(kAnyNode, kAnyNode);
   restart({kReturningNode});
+  run_for(3s);
+  EXPECT_FALSE(get_storage_status(kReturningNode).is_serving_pages);
+  remove_rule(no_pages);
   expect_recovery(kCommitCount);
 }
 
@@ -224,9 +269,37 @@ TEST_F(ColdLogTest, FullDiskInTheOnlyQuorumRefusesWritesUntilSpaceReturns) {
   expect_recovery_without_page_copy(std::int64_t{2} * kCommitCount);
 }
 
+class ColdLogWithLargeRetentionTest : public ColdLogTest {
+  void adjust_options(ClusterOptions& options) override {
+    ColdLogTest::adjust_options(options);
+    options.storage.log_retention_bytes = 32 * kMaxLogBytes;
+    options.storage.max_log_bytes = 64 * kMaxLogBytes;
+    options.storage.wal_file_bytes = StorageOptions().wal_file_bytes;
+  }
+};
+
+TEST_F(ColdLogWithLargeRetentionTest, EntriesForASilentNodeLeaveMemoryEarly) {
+  run_for(2s);
+  crash({kReturningNode});
+  for (int count = 0; count < kCommitCount; ++count) {
+    commit(kWriterA, plan_increment({kX}));
+  }
+  EXPECT_GT(get_storage_status(kCompleteNode).log_bytes, 2 * kMaxLogBytes);
+  run_for(4s);
+  EXPECT_LT(get_storage_status(kCompleteNode).log_bytes, kMaxLogBytes);
+  expect_recovery_without_page_copy();
+}
+
 class ColdLogOfLargeClusterTest : public ColdLogTest {
   void adjust_options(ClusterOptions& options) override {
     ColdLogTest::adjust_options(options);
+    options.storage_node_count = 2 * kReplicaCount;
+    options.segment_count = 2;
+  }
+};
+
+class LargeClusterFetchTest : public Scenario {
+  void adjust_options(ClusterOptions& options) override {
     options.storage_node_count = 2 * kReplicaCount;
     options.segment_count = 2;
   }
@@ -238,6 +311,27 @@ TEST_F(ColdLogOfLargeClusterTest, NodeReceivesOnlyTheRecordsOfItsSegments) {
   commit_without({kReturningNode}, {kY});
   expect_recovery_without_page_copy(0);
   EXPECT_EQ(get_storage_status(kReturningNode).copied_bytes, 0);
+}
+
+TEST_F(LargeClusterFetchTest, LaggingNodeFetchesOnlyTheRecordsOfItsSegments) {
+  std::array<std::size_t, 2> record_counts{};
+  const RuleId counter =
+      add_rule<FetchReply>(kAnyNode, {kReturningNode}, [&](const Envelope& envelope) {
+        for (const LogEntry& entry : envelope.get_if<FetchReply>()->entries) {
+          for_each_attempt(entry.attempts, [&](const AttemptRecords& attempt) {
+            for (const Record& record : attempt.records) {
+              ++record_counts.at(get_segment(record.page));
+            }
+          });
+        }
+        return true;
+      });
+  drop({kWriterA}, {kReturningNode});
+  commit(kWriterA, plan_increment({kX, kY}));
+  run_for(1s);
+  remove_rule(counter);
+  EXPECT_GT(record_counts[0], 0);
+  EXPECT_EQ(record_counts[1], 0);
 }
 
 }  // namespace

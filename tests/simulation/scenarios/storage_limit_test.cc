@@ -1,7 +1,6 @@
 // What a storage node drops first at its limits of memory and disk space.
 
-#include "storage/page_keys.h"
-#include "tests/simulation/scenarios/scenario.h"
+#include "tests/simulation/scenarios/stored_revisions.h"
 
 namespace quorate::simulation {
 namespace {
@@ -205,13 +204,8 @@ TEST_F(SnapshotLimitTest, HistoryOfABusyPageStaysBoundedWithManySnapshotsAndADea
     run_for(100ms);
   }
 
-  std::int64_t revision_count = 0;
-  const std::string key = make_store_key(KeyKind::kPage, get_initial_tree(0, kX));
-  for (const auto& value :
-       get_cluster().get_device(kObservedNode).image.store_entries.at(key).values) {
-    for_each_revision(value, [&](const PageRevision& /*revision*/) { ++revision_count; });
-  }
-  EXPECT_LT(revision_count, 3 * kUpdateCount / 4);
+  EXPECT_LT(count_stored_revisions(get_cluster().get_device(kObservedNode).image, kX),
+            3 * kUpdateCount / 4);
   std::ranges::for_each(resumptions, [](Waiter& resumption) { resumption.notify(); });
   run_for(1s);
 }
