@@ -27,6 +27,7 @@ Samples of the other log files find an occurrence that is far away, or before th
 | Report a step whenever the last commit is over 8 s after the previous complete time | Built and discarded. It passes the known issue's test, but with correct clocks, a restore between two backups without an archiver was then ambiguous and exited with 1. In both cases the commit's time lies between the two backups, and the archive has no other clock reading from that interval |
 | Let the archiver observe the steps | Not built. It misses steps while no archiver runs |
 | Let the writers log their steps (B11) | Chosen. Commit times alone missed a step without a commit, and any of under 1 s. A writer already logged an empty entry at the start of an epoch |
+| Log every step again that was lost with its epoch | Built and discarded. The outdated time of an epoch's start then followed later commits, and a restore reported a step back that had not happened (`lost_epoch_reports_false_clock_step.py`). Only steps back are logged again |
 | Keep the time from going back by up to 10 s (B8) | Chosen, so that a small step needs no `--occurrence`. A single writer followed such a step at once, and a restore then omitted a commit |
 | Let storage nodes write the time to a file every 100 ms | Chosen, for a step while every node restarts. The file is not synced, so a power loss of all can lose 30 s. A periodic log entry was rejected, because an idle cluster would sync and archive it |
 | Publish each time to a quorum before a client reads it | Not built. It would cover a time that is read just before that power loss, but costs a durable round per statement |

@@ -52,6 +52,10 @@ void LogAppender::start_epoch(const EntryHeader& marker, std::int64_t previous_p
   reset_back_links(marker.position.index);
   const bool is_first_epoch = step_detector_.get_wall_time() == 0;
   detect_clock_step();
+  // The step below stands for these. After this epoch's later dependencies, a restore would take
+  // their outdated times for a step back.
+  std::erase_if(unlogged_steps_,
+                [](const ClockStep& step) { return step.previous_time <= step.new_time; });
   const std::int64_t time = step_detector_.get_wall_time();
   unlogged_steps_.push_back({is_first_epoch ? previous_process_time : time, time});
 }

@@ -177,7 +177,9 @@ Phase OccurrenceTracker::add_clock_step(const ArchivedEntry& archived, const Clo
       std::abs(time_ - new_time) <= kMaxRelayDuration) {
     log.forward_steps.push_back(step);
   }
-  if (new_time > time_) return min_phase;
+  // A writer can apply later commits before it logs a step. Their phase proves a step back only at
+  // the start of an epoch, where previous_time may be unknown or outdated.
+  if (new_time > time_ || (is_within_epoch && previous_time < time_)) return min_phase;
   const bool has_passed_time = start_time <= time_ && time_ <= previous_time;
   if (!has_passed_time && min_phase % 2 == 0) return min_phase;
 

@@ -166,6 +166,14 @@ TEST_F(ClockStepTest, LoggedStepBackOfMillisecondsMakesATimeAmbiguous) {
   EXPECT_EQ(get_restore_error(110 * kSecond + 2000), "");
 }
 
+TEST_F(ClockStepTest, ForwardStepThatIsLoggedAfterALaterCommitIsNoStepBack) {
+  add_entry(1, 100 * kSecond);
+  archive_commits(101, 110);
+  add_clock_step(1, {109 * kSecond, 109 * kSecond + 1000});
+  archive_commits(111, 130);
+  EXPECT_EQ(get_restore_error(110 * kSecond - 1000), "");
+}
+
 TEST_F(ClockStepTest, DistantStepsWithoutNearbyCommitsAreFoundWhileTheArchiveGrows) {
   archive_commits(101, 110);
   for (int step_count = 0; step_count < 2; ++step_count) {
