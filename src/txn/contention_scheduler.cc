@@ -32,6 +32,10 @@ constexpr Duration kMaxPriorityLead = std::chrono::seconds(1);
 
 }  // namespace
 
+bool ContentionScheduler::Ticket::is_exclusive_on(PageId page) const {
+  return kind_ == TurnKind::kExclusive || std::ranges::binary_search(reserved_pages_, page);
+}
+
 ContentionScheduler::ContentionScheduler(Writer& writer)
     : writer_(writer),
       run_queues_(writer.get_context().get_loop(), [this] { run_queues(); }),
@@ -57,6 +61,7 @@ std::unique_ptr<ContentionScheduler::Ticket> ContentionScheduler::enqueue(Reques
   ticket->kind_ = request.kind;
   ticket->pages_ = std::move(request.pages);
   ticket->validated_pages_ = std::move(request.validated_pages);
+  ticket->reserved_pages_ = std::move(request.reserved_pages);
   ticket->turn_duration_ = request.turn_duration;
   // A large ticket takes half of this time only to place its claims.
   const Duration claim_duration =
@@ -74,7 +79,7 @@ void ContentionScheduler::extend_ticket(Ticket& ticket, std::span<const PageId> 
   for (const PageId page : ticket.pages_) {
     PageQueue& queue = queues_.at(page);
     --queue.granted_count;
-    queue.holder.reset();
+    queue.holders.erase(ticket.priority_);
   }
   ticket.state_ = Ticket::State::kWaiting;
   ticket.deadline_ = writer_.get_context().get_time() + wait_timeout + ticket.turn_duration_;
@@ -100,7 +105,7 @@ void ContentionScheduler::join_queues(const Ticket& ticket, std::span<const Page
     if (queue.priorities.insert(ticket.priority_).first == queue.priorities.begin()) {
       changed_claims_.insert(page);
     }
-    if (ticket.kind_ == TurnKind::kExclusive) queue.exclusive_priorities.insert(ticket.priority_);
+    if (ticket.is_exclusive_on(page)) queue.exclusive_priorities.insert(ticket.priority_);
     if (was_unclaimed || interval_ticks < queue.visit_interval_ticks) {
       queue.visit_interval_ticks = interval_ticks;
       const std::size_t delay_ticks = index / kClaimsPerTick;
@@ -139,7 +144,7 @@ void ContentionScheduler::remove(Ticket& ticket) {
     if (was_granted) {
       has_ended_contended_turn_ |= ticket.is_contended_;
       --queue.granted_count;
-      queue.holder.reset();
+      queue.holders.erase(ticket.priority_);
     }
     // The turn has ended, and whoever is left needs a new one.
     if (queue.granted_count == 0 && (was_granted || was_oldest)) replace_claim(page, queue);
@@ -178,19 +183,19 @@ bool ContentionScheduler::has_held_page(const WriteSet& write_set) const {
   return std::ranges::any_of(write_set.pages, [&](const PageAccess& access) {
     const auto queue = queues_.find(access.page);
     return access.kind != RecordKind::kRead && queue != queues_.end() &&
-           queue->second.holder.value_or(write_set.priority) != write_set.priority;
+           queue->second.has_other_holder(write_set.priority);
   });
 }
 
 bool ContentionScheduler::is_blocked(const PageQueue& queue, Priority priority,
                                      RecordKind kind) const {
   // A validation on the holder's writer costs it nothing, and may be its own lock request.
-  if (queue.holder) return *queue.holder != priority && kind != RecordKind::kRead;
+  if (!queue.holders.empty()) return queue.has_other_holder(priority) && kind != RecordKind::kRead;
   if (queue.granted_count > 0) return false;
   // A transaction that passes a waiting shared one costs it nothing, because they form a chain. If
   // it queued instead, the queue of a busy page would never empty.
   const auto& older = queue.exclusive_priorities;
-  if (!older.empty() && *older.begin() < priority) return true;
+  if (kind != RecordKind::kRead && !older.empty() && *older.begin() < priority) return true;
   return writer_.get_context().get_tick_count() < queue.contention_end_tick;
 }
 
@@ -224,7 +229,7 @@ bool ContentionScheduler::admits_validations(PageId page, const PageQueue& queue
   const Priority priority = queue.get_first_priority();
   return queue.downgrade_priority == priority && !tickets_.at(priority)->excludes_validations_ &&
          writer_.get_context().get_tick_count() >= queue.downgrade_tick &&
-         (queue.holder || has_page_turn(page, queue));
+         (!queue.holders.empty() || has_page_turn(page, queue));
 }
 
 void ContentionScheduler::exclude_validations(Ticket& ticket) {
@@ -282,14 +287,16 @@ bool ContentionScheduler::prepare_turn(Ticket& ticket) {
     const PageQueue& queue = queues_.at(page);
     if (!queue.first_notice_tick) return false;
     if (may_speculate && *queue.priorities.begin() == ticket.priority_) speculate(page);
-    if (queue.holder || !has_page_turn(page, queue)) return false;
+    // Tickets that only validate a page do not exclude each other.
+    const bool has_writer = queue.write_count > 0;
+    if ((has_writer && !queue.holders.empty()) || !has_page_turn(page, queue)) return false;
     const UndecidedPages::Access* const newest_write = undecided.find_newest_write(page);
-    if (ticket.kind_ == TurnKind::kExclusive) {
-      return *queue.priorities.begin() == ticket.priority_ && queue.granted_count == 0 &&
+    if (ticket.is_exclusive_on(page)) {
+      return (!has_writer || (*queue.priorities.begin() == ticket.priority_ && queue.granted_count == 0)) &&
              (newest_write == nullptr || newest_write->attempt->is_awaitable);
     }
     return newest_write == undecided.find_readable_write(page) &&
-           (queue.exclusive_priorities.empty() ||
+           (!has_writer || queue.exclusive_priorities.empty() ||
             *queue.exclusive_priorities.begin() > ticket.priority_);
   };
   for (std::size_t count = 0; count < ticket.pages_.size(); ++count) {
@@ -306,8 +313,8 @@ void ContentionScheduler::grant(Ticket& ticket) {
     PageQueue& queue = queues_.at(page);
     earlier_count = std::max(earlier_count, queue.granted_count++);
     ticket.is_contended_ |= writer_.get_context().get_tick_count() < queue.contention_end_tick;
-    if (ticket.kind_ == TurnKind::kShared) continue;
-    queue.holder = ticket.priority_;
+    if (!ticket.is_exclusive_on(page)) continue;
+    queue.holders.insert(ticket.priority_);
     // A short turn then needs no upgrade.
     if (ticket.pages_.size() <= kClaimsPerTick) schedule_downgrade(page, queue);
   }

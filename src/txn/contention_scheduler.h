@@ -54,11 +54,14 @@ class ContentionScheduler {
 
     explicit Ticket(ContentionScheduler& scheduler) : scheduler_(scheduler) {}
 
+    [[nodiscard]] bool is_exclusive_on(PageId page) const;
+
     ContentionScheduler& scheduler_;
     Priority priority_ = 0;
     TurnKind kind_ = TurnKind::kShared;
     std::vector<PageId> pages_;
     std::vector<PageId> validated_pages_;
+    std::vector<PageId> reserved_pages_;
     // Of the page that was last found not to be ready. The next search starts there.
     std::size_t blocking_index_ = 0;
     Duration turn_duration_{};
@@ -81,6 +84,8 @@ class ContentionScheduler {
     std::vector<PageId> pages;
     // Those of pages that it does not write. Several writers can have a turn to validate a page.
     std::vector<PageId> validated_pages;
+    // Those of pages on which even a shared turn is exclusive.
+    std::vector<PageId> reserved_pages;
     Duration wait_timeout{};
     Duration turn_duration{};
   };
@@ -131,8 +136,8 @@ class ContentionScheduler {
     std::size_t granted_count = 0;
     // The tickets that write the page.
     std::size_t write_count = 0;
-    // Set during an exclusive turn.
-    std::optional<Priority> holder;
+    // The tickets that have an exclusive turn. If there are several, they only validate the page.
+    absl::btree_set<Priority> holders;
     // The exclusive ticket whose claim admits validations from downgrade_tick on.
     std::optional<Priority> downgrade_priority;
     std::uint64_t downgrade_tick = 0;
@@ -149,9 +154,13 @@ class ContentionScheduler {
     // Keeps the page's version known.
     std::optional<PagePins> pin;
 
+    [[nodiscard]] bool has_other_holder(Priority priority) const {
+      return holders.size() > holders.count(priority);
+    }
+
     // Returns the ticket that has the turn or gets it next. Requires a ticket.
     [[nodiscard]] Priority get_first_priority() const {
-      return holder.value_or(*priorities.begin());
+      return *(holders.empty() ? priorities : holders).begin();
     }
   };
 

@@ -334,7 +334,6 @@ void RowPlacer::record_first_changed_leaf() {
 
 WriteSet RowPlacer::list_checked_leaves() const {
   absl::btree_map<PageId, PageAccess> accesses;
-  accesses[conflict_->reason.page] = {.page = conflict_->reason.page, .tree = conflict_->tree};
   // Reserving a parent's leaf delays its other users, so only a loss on a parent justifies it.
   const bool has_lost_key_check = std::ranges::any_of(
       transaction_.get_reads(),
@@ -350,12 +349,17 @@ WriteSet RowPlacer::list_checked_leaves() const {
         !is_like_lost_read(read))
       continue;
     for (const PageRead& leaf : read.leaves) {
+      const auto earlier = accesses.find(leaf.page);
+      const bool is_written = read.mode == ReadMode::kExclusive || is_like_lost_read(read) ||
+                              (earlier != accesses.end() && earlier->second.kind == RecordKind::kWrite);
       accesses[leaf.page] = {.page = leaf.page,
                              .tree = read.tree,
                              .base_version = leaf.version,
-                             .base_right_sibling = leaf.right_sibling};
+                             .base_right_sibling = leaf.right_sibling,
+                             .kind = is_written ? RecordKind::kWrite : RecordKind::kRead};
     }
   }
+  accesses.try_emplace(conflict_->reason.page, PageAccess{.page = conflict_->reason.page, .tree = conflict_->tree});
   WriteSet leaves;
   for (auto& [page, access] : accesses) {
     leaves.pages.push_back(std::move(access));

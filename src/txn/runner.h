@@ -61,7 +61,7 @@ class Runner final : public TransactionRunner {
   Result<void> run_with_precedence(TurnKind kind, PageBody body);
 
  private:
-  // A transaction with more pages than this claims them all after its first loss.
+  // A transaction with more pages than this in one tree claims all its pages after its first loss.
   static constexpr std::size_t kLargePageCount = 16;
   // Older than any waiting transaction.
   static constexpr Priority kPrecedence = Duration(std::chrono::hours(24)).count() * kSlotCount;

@@ -1,5 +1,7 @@
 // Decides which pages a loser queues for, and which error its client gets.
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 
 #include "btree/contention_split.h"
@@ -31,6 +33,16 @@ constexpr Duration kValidationWaitTimeout = 120ms;
 bool is_lock_tree(TreeId tree) {
   return static_cast<std::uint64_t>(tree) - static_cast<std::uint64_t>(kFirstLockTree) <
          kLockTreeCount;
+}
+
+// The total would also be high for a few rows in tables with indexes and foreign keys.
+std::size_t count_pages_of_largest_tree(const WriteSet& write_set) {
+  absl::flat_hash_map<TreeId, std::size_t> page_counts;
+  std::size_t max_count = 0;
+  for (const PageAccess& access : write_set.pages) {
+    max_count = std::max(max_count, ++page_counts[access.tree]);
+  }
+  return max_count;
 }
 
 void sort_and_deduplicate(std::vector<PageId>& pages) {
@@ -78,9 +90,10 @@ bool Runner::add_lost_pages(RetryState& retry_state, const Outcome& outcome) con
   const std::vector<PageId> lost_pages = outcome.get_lost_pages();
   if (lost_pages.empty()) return false;
   std::vector<PageId>& pages = retry_state.pages;
+  const bool is_large = count_pages_of_largest_tree(*outcome.write_set) > kLargePageCount || retry_state.has_lost_search;
   // Younger transactions would otherwise change them while the placement waits for another page.
   if (!retry_state.reserved_pages.empty()) {
-    retry_state.kind = TurnKind::kExclusive;
+    if (is_large) retry_state.kind = TurnKind::kExclusive;
     std::ranges::copy(retry_state.reserved_pages, std::back_inserter(pages));
   }
   // A shared turn would admit the shared locks of its own writer, which disarm the guard again.
@@ -107,8 +120,6 @@ bool Runner::add_lost_pages(RetryState& retry_state, const Outcome& outcome) con
     retry_state.priority -= 2 * kPrecedence;
   }
   // A transaction that keeps losing may do so on a different page each time.
-  const bool is_large =
-      outcome.write_set->pages.size() > kLargePageCount || retry_state.has_lost_search;
   std::uint32_t tolerated_loss_count = is_large ? 0 : 1;
   if (!retry_state.turn_pages.empty()) tolerated_loss_count = 2;
   if (retry_state.is_long() || retry_state.loss_count > tolerated_loss_count ||
@@ -133,9 +144,7 @@ bool Runner::add_lost_pages(RetryState& retry_state, const Outcome& outcome) con
   }
   sort_and_deduplicate(pages);
   retry_state.validated_pages.clear();
-  if (retry_state.kind == TurnKind::kShared) {
-    std::ranges::copy_if(pages, std::back_inserter(retry_state.validated_pages), is_validated);
-  }
+  std::ranges::copy_if(pages, std::back_inserter(retry_state.validated_pages), is_validated);
   return true;
 }
 
@@ -154,6 +163,7 @@ void Runner::request_turn(RetryState& retry_state, Duration timeout) {
        .kind = retry_state.kind,
        .pages = retry_state.pages,
        .validated_pages = retry_state.validated_pages,
+       .reserved_pages = retry_state.reserved_pages,
        .wait_timeout = timeout + std::min(2 * retry_state.duration, kMaxTurnDuration),
        .turn_duration = std::min(2 * retry_state.duration + kTurnSlack, kMaxTurnDuration)});
 }
