@@ -23,7 +23,6 @@ constexpr Duration kMinUpgradeTimeout = std::chrono::seconds(1);
 // A turn is a chain, which ends at the first member that loses on any page. So a small transaction
 // that joins a queue of this length claims all the pages that it writes.
 constexpr std::size_t kLongQueueLength = 4;
-constexpr std::size_t kSmallPageCount = 4;
 // Each ticket that executes earlier in a shared turn extends the deadline of the next by this much.
 constexpr Duration kTurnDurationPerTicket = std::chrono::microseconds(300);
 // Priorities follow a clock that steps back by more. They would otherwise lose to every other
@@ -292,7 +291,8 @@ bool ContentionScheduler::prepare_turn(Ticket& ticket) {
     if ((has_writer && !queue.holders.empty()) || !has_page_turn(page, queue)) return false;
     const UndecidedPages::Access* const newest_write = undecided.find_newest_write(page);
     if (ticket.is_exclusive_on(page)) {
-      return (!has_writer || (*queue.priorities.begin() == ticket.priority_ && queue.granted_count == 0)) &&
+      return (!has_writer ||
+              (*queue.priorities.begin() == ticket.priority_ && queue.granted_count == 0)) &&
              (newest_write == nullptr || newest_write->attempt->is_awaitable);
     }
     return newest_write == undecided.find_readable_write(page) &&

@@ -12,6 +12,9 @@
 
 namespace quorate {
 
+// Claiming all the pages of a transaction with at most this many delays few others.
+inline constexpr std::size_t kSmallPageCount = 4;
+
 enum class TurnKind : std::uint8_t {
   // A short one-shot transaction. It runs on the undecided versions of the others in its turn.
   kShared,

@@ -350,8 +350,9 @@ WriteSet RowPlacer::list_checked_leaves() const {
       continue;
     for (const PageRead& leaf : read.leaves) {
       const auto earlier = accesses.find(leaf.page);
-      const bool is_written = read.mode == ReadMode::kExclusive || is_like_lost_read(read) ||
-                              (earlier != accesses.end() && earlier->second.kind == RecordKind::kWrite);
+      const bool is_written =
+          read.mode == ReadMode::kExclusive || is_like_lost_read(read) ||
+          (earlier != accesses.end() && earlier->second.kind == RecordKind::kWrite);
       accesses[leaf.page] = {.page = leaf.page,
                              .tree = read.tree,
                              .base_version = leaf.version,
@@ -359,7 +360,8 @@ WriteSet RowPlacer::list_checked_leaves() const {
                              .kind = is_written ? RecordKind::kWrite : RecordKind::kRead};
     }
   }
-  accesses.try_emplace(conflict_->reason.page, PageAccess{.page = conflict_->reason.page, .tree = conflict_->tree});
+  accesses.try_emplace(conflict_->reason.page,
+                       PageAccess{.page = conflict_->reason.page, .tree = conflict_->tree});
   WriteSet leaves;
   for (auto& [page, access] : accesses) {
     leaves.pages.push_back(std::move(access));

@@ -90,7 +90,8 @@ bool Runner::add_lost_pages(RetryState& retry_state, const Outcome& outcome) con
   const std::vector<PageId> lost_pages = outcome.get_lost_pages();
   if (lost_pages.empty()) return false;
   std::vector<PageId>& pages = retry_state.pages;
-  const bool is_large = count_pages_of_largest_tree(*outcome.write_set) > kLargePageCount || retry_state.has_lost_search;
+  const bool is_large = count_pages_of_largest_tree(*outcome.write_set) > kLargePageCount ||
+                        retry_state.has_lost_search;
   // Younger transactions would otherwise change them while the placement waits for another page.
   if (!retry_state.reserved_pages.empty()) {
     if (is_large) retry_state.kind = TurnKind::kExclusive;
@@ -119,8 +120,13 @@ bool Runner::add_lost_pages(RetryState& retry_state, const Outcome& outcome) con
     retry_state.kind = TurnKind::kExclusive;
     retry_state.priority -= 2 * kPrecedence;
   }
-  // A transaction that keeps losing may do so on a different page each time.
+  // A transaction that keeps losing may do so on a different page each time. But the more pages it
+  // claims, the more unrelated transactions wait for it.
   std::uint32_t tolerated_loss_count = is_large ? 0 : 1;
+  if (!is_large && retry_state.kind == TurnKind::kShared &&
+      outcome.write_set->pages.size() > kSmallPageCount) {
+    tolerated_loss_count = kMaxPartialLossCount;
+  }
   if (!retry_state.turn_pages.empty()) tolerated_loss_count = 2;
   if (retry_state.is_long() || retry_state.loss_count > tolerated_loss_count ||
       consumes_queue(*outcome.write_set)) {

@@ -1,4 +1,4 @@
-// A retry keeps its reserved pages while its commit waits for another page.
+// A retry reserves only what it needs, and keeps it while its commit waits for another page.
 
 #include "tests/simulation/scenarios/runner_scenario.h"
 
@@ -15,10 +15,14 @@ class BlockedRetryTest : public RunnerScenario {
 
   // Loses twice on tree, and returns the third attempt, which has reserved it.
   Result<std::unique_ptr<Transaction>> begin_retry(TransactionRunner& runner, TreeId tree) {
+    return begin_retry(runner, tree, make_increment(tree));
+  }
+  Result<std::unique_ptr<Transaction>> begin_retry(TransactionRunner& runner, TreeId tree,
+                                                   const Body& body) {
     for (int loss_count = 0;; ++loss_count) {
       std::unique_ptr<Transaction> transaction =
           TRY(runner.begin({.requires_current_data = true, .is_strong = true}));
-      TRY(make_increment(tree)(*transaction));
+      TRY(body(*transaction));
       if (loss_count == 2) return transaction;
       sleep_fiber(100ms);
       TRY(create_runner()->run_one_shot({}, make_increment(tree)));
@@ -42,6 +46,56 @@ TEST_F(BlockedRetryTest, YoungerWriteDoesNotPassIt) {
     start(kWriterA, plan_one_shot(make_increment(table)));
     sleep_fiber(5ms);
     return runner.commit(std::move(retry));
+  });
+}
+
+TEST_F(BlockedRetryTest, RetriesShareALeafThatTheyOnlyValidate) {
+  const TreeId lookup_table = get_tree(0);
+  const auto make_body = [=](TreeId table) {
+    return [=](Transaction& transaction) -> Result<void> {
+      TRY(read_key(transaction, lookup_table, "key", ReadMode::kValidated));
+      return make_increment(table)(transaction);
+    };
+  };
+  run_script([&](TransactionRunner& runner) -> Result<void> {
+    const std::unique_ptr<TransactionRunner> other_runner = create_runner();
+    // Each loses once more after its turn has ended, so that its next transaction is a retry.
+    for (TransactionRunner* const loser : {&runner, other_runner.get()}) {
+      std::unique_ptr<Transaction> attempt =
+          TRY(begin_retry(*loser, lookup_table, make_body(get_tree(1))));
+      loser->release_turn();
+      sleep_fiber(100ms);
+      TRY(create_runner()->run_one_shot({}, make_increment(lookup_table)));
+      EXPECT_FALSE(loser->commit(std::move(attempt)));
+    }
+    std::unique_ptr<Transaction> first = TRY(runner.begin({.requires_current_data = true}));
+    std::unique_ptr<Transaction> second = TRY(other_runner->begin({.requires_current_data = true}));
+    TRY(make_body(get_tree(1))(*first));
+    TRY(make_body(get_tree(2))(*second));
+    TRY(other_runner->commit(std::move(second)));
+    start(kWriterA, plan_one_shot(make_increment(lookup_table)));
+    start(kWriterB, plan_one_shot(make_increment(lookup_table)));
+    sleep_fiber(50ms);
+    return runner.commit(std::move(first));
+  });
+}
+
+TEST_F(BlockedRetryTest, RetryWithOneRowInManyTablesReservesOnlyItsLostLeaf) {
+  const auto write_all_tables = [](Transaction& transaction) -> Result<void> {
+    for (std::uint64_t index = 0; index < 20; ++index) {
+      TRY(make_increment(get_tree(index))(transaction));
+    }
+    return {};
+  };
+  run_script([&](TransactionRunner& runner) -> Result<void> {
+    const std::unique_ptr<Transaction> retry =
+        TRY(begin_retry(runner, get_tree(0), write_all_tables));
+    const TransactionRecord& rival = start(kWriterA, plan_one_shot(make_increment(get_tree(0))));
+    const TransactionRecord& other = start(kWriterA, plan_one_shot(make_increment(get_tree(1))));
+    sleep_fiber(50ms);
+    EXPECT_FALSE(rival.has_ended());
+    EXPECT_TRUE(other.has_ended());
+    return {};
   });
 }
 
