@@ -26,5 +26,8 @@ inline constexpr std::uint64_t kMarkerTreeCount = 4096;
 // See lock_guards.h.
 inline constexpr TreeId kFirstLockGuardTree{(std::uint64_t{1} << 32U) + 8192};
 inline constexpr std::uint64_t kLockGuardTreeCount = 4096;
+// See shared_lock_markers.h.
+inline constexpr TreeId kFirstSharedLockTree{(std::uint64_t{1} << 32U) + 12'288};
+inline constexpr std::uint64_t kSharedLockTreeCount = 4096;
 
 }  // namespace quorate

@@ -35,6 +35,11 @@ struct KeyRead {
   bool is_written = false;
   // It is a kSkipping read that must miss no entry up to the commit.
   bool is_validated_search = false;
+  // It is a kSnapshot read that the commit does not validate. See plain_reads.h.
+  bool is_plain = false;
+  // Another transaction has written its leaf between the first write of this one and this read.
+  // leaves then has the version of that first write.
+  bool follows_leaf_change = false;
   KeyRange range;
   // The leaves that were searched. While they are unchanged, no entries have to be compared.
   absl::InlinedVector<PageRead, 1> leaves;

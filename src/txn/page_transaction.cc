@@ -257,6 +257,7 @@ Result<void> PageTransaction::log_shared_lock(TreeId tree, std::string_view key)
 
 Result<void> PageTransaction::apply_deferred_writes() {
   TRY(apply_deferred_entries());
+  TRY(shared_lock_markers_.add_to_attempt(*this));
   // Only a short one-shot execution is likely to see the newest versions of markers and guards.
   if (observer_ != nullptr || is_long()) return guards_.add_to_outdated_attempt(*this);
   TRY(markers_.write_if_few(*this));

@@ -10,6 +10,7 @@
 #include "txn/page_spiller.h"
 #include "txn/read_view.h"
 #include "txn/rebaser.h"
+#include "txn/shared_lock_markers.h"
 #include "txn/transaction_manager.h"
 #include "txn/transaction_services.h"
 #include "txn/write_buffer.h"
@@ -88,6 +89,7 @@ class PageTransaction final : public Transaction, private PageSource {
                                   std::optional<std::string_view> key) override;
   void record_row_lock(TreeId tree, std::string_view key, RowLockKind kind) override {
     guards_.record_lock(tree, key, kind);
+    shared_lock_markers_.record_lock(tree, kind);
   }
   bool enforce_leaf_conflicts() override {
     rebaser_.reset();
@@ -172,6 +174,7 @@ class PageTransaction final : public Transaction, private PageSource {
     statement_count_ = original.statement_count_;
     has_locked_rows_ = original.has_locked_rows_;
     validates_all_reads_ = original.validates_all_reads_;
+    has_yielded_ = original.has_yielded_;
   }
 
   // Removes all writes, locks and savepoints.
@@ -259,6 +262,7 @@ class PageTransaction final : public Transaction, private PageSource {
   PageSpiller spiller_;
   FreshnessCheck freshness_;
   LockGuards guards_;
+  SharedLockMarkers shared_lock_markers_;
   LeafObserver* observer_ = nullptr;
   std::unique_ptr<Rebaser> rebaser_;
 

@@ -52,6 +52,11 @@ class ReadView final : public TreeReader {
   void include_commits(const PendingCommits& pending) { included_commits_ = {reader_, pending}; }
 
   void include_commits_of(const ReadView& other) { included_commits_ = other.included_commits_; }
+  // The same for a view that keeps its snapshot, which includes that of other.
+  void succeed_view(const ReadView& other) {
+    include_commits_of(other);
+    included_commits_.remove_applied(*snapshot_);
+  }
 
   // Continues at the snapshot of point, whose round is complete. Requires no predecessors.
   void move_to(SyncPointRef point);

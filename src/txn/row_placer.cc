@@ -45,6 +45,7 @@ Result<void> isolate_row(const KeyRead& read, PageTransaction& target) {
 bool RowPlacer::is_atomic() const {
   std::size_t operation_count = writes_.size();
   for (const KeyRead& read : transaction_.get_reads()) {
+    if (read.is_plain && !transaction_.get_options().is_replayed) continue;
     operation_count += read.leaves.size() > 1 ? read.leaves.size() * kOperationsPerLeaf : 1;
   }
   return operation_count <= services_.limits.max_atomic_operation_count;
@@ -87,7 +88,8 @@ Result<void> RowPlacer::place_rows(PageTransaction& target) {
   if (const auto guard = TRY(transaction_.get_guards().add_to_attempt(target))) {
     return record_conflict(guard->first, guard->second);
   }
-  TRY(confirm_plain_reads(target));
+  TRY(confirm_snapshot_reads(target));
+  TRY(transaction_.confirm_plain_reads_in(target));
   for (const KeyRead& read : reads) {
     if (!is_replayed && read.on_leaf_conflict == kMoveToNewLeaf)
       TRY(move_generated_key(read, target));
@@ -116,7 +118,8 @@ Result<void> RowPlacer::check_reads(PageTransaction& target, bool requires_same_
   for (const KeyRead& read : reads) {
     if (read.mode < ReadMode::kSnapshot) continue;
     // Derived writes depend only on point reads. A range may cover the rows of other lock holders.
-    const bool may_locate_entry = omits_leaf_check && read.kind != KeyRead::Kind::kRange;
+    const bool may_locate_entry =
+        omits_leaf_check && read.kind != KeyRead::Kind::kRange && !read.is_plain;
     if (may_locate_entry || compares_all_reads || read.mode > ReadMode::kSnapshot)
       TRY(check_keys(read, target));
   }
@@ -220,6 +223,7 @@ Result<void> RowPlacer::check_schema(TreeId tree) {
 Result<void> RowPlacer::check_leaves(const KeyRead& read, ReadView& new_view) {
   TRY(check_schema(read.tree));
   for (const PageRead& leaf : read.leaves) {
+    if (read.follows_leaf_change) return record_conflict(read.tree, leaf.page);
     if (leaf.page == restructured_leaf_ || new_view.has_version(leaf)) continue;
     if (!TRY(is_only_restructured(view_, new_view, read.tree, leaf.page))) {
       if (TRY(has_only_compatible_locks(services_, view_, new_view, read, leaf))) continue;
@@ -276,7 +280,7 @@ Result<void> RowPlacer::check_keys(const KeyRead& read, PageTransaction& target)
 
 // Reads that are unchanged in target are confirmed with it. Otherwise the sync point tells whether
 // the change came before the transaction or after it.
-Result<void> RowPlacer::confirm_plain_reads(PageTransaction& target) {
+Result<void> RowPlacer::confirm_snapshot_reads(PageTransaction& target) {
   const FreshnessCheck& freshness = transaction_.get_pages().get_freshness();
   for (const KeyRead& read : transaction_.get_reads()) {
     if (!freshness.is_unconfirmed()) break;

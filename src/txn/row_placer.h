@@ -16,11 +16,7 @@ class RowPlacer {
   };
 
   RowPlacer(TransactionServices& services, RowTransaction& transaction)
-      : services_(services),
-        writer_(services.writer),
-        transaction_(transaction),
-        view_(transaction.get_pages().get_view()),
-        writes_(transaction.get_writes().list_last_writes()) {}
+      : RowPlacer(services, transaction, transaction.get_writes().list_last_writes()) {}
 
   // Ordered by tree and key.
   [[nodiscard]] std::span<const RowBuffer::Write* const> get_writes() const { return writes_; }
@@ -36,7 +32,10 @@ class RowPlacer {
 
   // Returns whether the transaction can continue at the later, committed snapshot of target. If so,
   // its locks and writes now name the leaves of that snapshot, and it must do so.
-  Result<bool> try_move_reads(PageTransaction& target);
+  static Result<bool> try_move_reads(TransactionServices& services, RowTransaction& transaction,
+                                     PageTransaction& target) {
+    return RowPlacer(services, transaction, /*writes=*/{}).try_move_reads(target);
+  }
 
   // For a transaction that has failed without a placement: records a conflict on a leaf of
   // list_checked_leaves that has a newer version, if there is one.
@@ -53,6 +52,15 @@ class RowPlacer {
   void report_lost_leaves();
 
  private:
+  RowPlacer(TransactionServices& services, RowTransaction& transaction,
+            std::vector<const RowBuffer::Write*> writes)
+      : services_(services),
+        writer_(services.writer),
+        transaction_(transaction),
+        view_(transaction.get_pages().get_view()),
+        writes_(std::move(writes)) {}
+
+  Result<bool> try_move_reads(PageTransaction& target);
   [[nodiscard]] bool has_unchecked_leaf(ReadView& new_view) const;
   void record_reads(Rebaser& rebaser) const;
   Result<void> check_reads(PageTransaction& target, bool requires_same_reads);
@@ -63,7 +71,7 @@ class RowPlacer {
   Result<void> move_generated_key(const KeyRead& read, PageTransaction& target);
   Result<void> check_absent_key(const RowBuffer::Write& write, ReadView& new_view);
   Result<void> check_keys(const KeyRead& read, PageTransaction& target);
-  Result<void> confirm_plain_reads(PageTransaction& target);
+  Result<void> confirm_snapshot_reads(PageTransaction& target);
   Result<std::optional<std::string>> find_changed_key(const KeyRead& read, PageTransaction& target);
   Failure record_conflict(TreeId tree, PageId page, const KeyRead* queue_read = nullptr);
   Failure record_conflict(AbortCause cause);

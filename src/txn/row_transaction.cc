@@ -5,7 +5,6 @@
 #include "btree/update.h"
 #include "txn/conflict_error.h"
 #include "txn/internal_trees.h"
-#include "txn/row_placer.h"
 
 namespace quorate {
 namespace {
@@ -37,9 +36,10 @@ RowTransaction::RowTransaction(TransactionServices& services, ClientFiber& fiber
 void RowTransaction::take_snapshot(bool is_strong) {
   TransactionOptions options = options_;
   options.is_strong = is_strong;
-  pages_ = std::make_unique<PageTransaction>(services_, fiber_, options, Visibility::kCommitted);
+  pages_ = std::make_shared<PageTransaction>(services_, fiber_, options, Visibility::kCommitted);
   pages_->make_interactive(reads_);
-  pages_->get_freshness().request_sync_point();
+  // Under READ COMMITTED, the first statement replaces this snapshot after a round of its own.
+  if (!options_.is_read_committed) pages_->get_freshness().request_sync_point();
   last_confirmation_time_ = pages_->get_start_time();
 }
 
@@ -66,7 +66,7 @@ Result<void> RowTransaction::finish_statement() {
     const MonotonicTime now = services_.writer.get_context().get_time();
     if (!has_tried_to_write_ && !pages_->has_pages()) {
       TRY(renew_snapshot());
-    } else if (statement_count_ > 1 &&
+    } else if (statement_count_ > 1 && !has_statement_snapshot_ &&
                now - last_confirmation_time_ > services_.limits.confirmation_interval) {
       TRY(confirm_statement());
     }
@@ -87,41 +87,14 @@ Result<void> RowTransaction::begin_statement(StatementKind kind) {
   }
   follows_lock_ |= kind == StatementKind::kAdvisoryLock ||
                    (options_.is_read_committed && pages_->has_locked_rows());
+  statement_kind_ = kind;
+  has_statement_snapshot_ = false;
+  plain_query_.reset();
+  validates_later_reads_ |= kind >= StatementKind::kLocking;
   follows_write_ = has_tried_to_write_;
   follows_row_lock_ = has_row_lock_;
   has_tried_to_write_ |= kind != StatementKind::kRead;
   return pages_->begin_statement(kind);
-}
-
-// The commit compares the new snapshot with the newest pages. The same checks between the old and
-// the new snapshot complete that comparison (W11).
-Result<bool> RowTransaction::advance_snapshot(bool may_move) {
-  if (!follows_lock_) return !follows_write_;
-  if (!may_move || !can_advance_snapshot()) return false;
-  const MonitorScope lock = services_.writer.acquire_lock();
-  TRY(confirm_reads(0));
-  TRY(fiber_.synchronize());
-  TRY(fiber_.wait_until_available());
-  TransactionOptions options = options_;
-  options.is_strong = true;
-  auto newer =
-      std::make_unique<PageTransaction>(services_, fiber_, options, Visibility::kCommitted);
-  if (is_stale_ || pages_->has_writer_recovered() ||
-      newer->get_schema_version() != get_schema_version()) {
-    return false;
-  }
-  reads_.end_read();
-  mark_validated_reads();
-  mark_isolated_reads();
-  if (!TRY(RowPlacer(services_, *this).try_move_reads(*newer))) return false;
-  PROBE("txn.advanced_snapshot");
-  newer->inherit_statements(*pages_);
-  newer->make_interactive(reads_);
-  pages_ = std::move(newer);
-  has_advanced_snapshot_ = true;
-  last_confirmation_time_ = pages_->get_start_time();
-  follows_lock_ = false;
-  return !follows_write_;
 }
 
 std::unique_ptr<Transaction> RowTransaction::copy_snapshot() {
@@ -154,7 +127,7 @@ void RowTransaction::mark_validated_reads() {
   if (pages_->validates_all_reads() || validates_first_statement_) {
     for (KeyRead& read :
          reads_.get_reads_from(validates_first_statement_ ? 0 : first_read_of_second_statement_)) {
-      if (read.mode == ReadMode::kSnapshot) read.mode = ReadMode::kValidated;
+      if (read.mode == ReadMode::kSnapshot && !read.is_plain) read.mode = ReadMode::kValidated;
     }
   }
 }
@@ -200,12 +173,29 @@ Result<void> RowTransaction::finish_execution() {
   TRY(pages_->apply_deferred_writes());
   mark_validated_reads();
   mark_isolated_reads();
-  if (!has_buffered_work()) TRY(guards_.add_to_outdated_attempt(*pages_));
+  const bool is_placed = has_buffered_work();
+  is_stale_ |= TRY(
+      plain_reads_.remove_statements(is_placed ? PlainReads::Wait::kNo : PlainReads::Wait::kYes));
+  if (!is_placed) {
+    record_changed_leaf();
+    TRY(shared_lock_markers_.commit_markers(services_, *pages_));
+    TRY(confirm_plain_reads_in(*pages_));
+    TRY(guards_.add_to_outdated_attempt(*pages_));
+  }
   if (!has_tried_to_write_ && !has_buffered_work() && !pages_->has_pages()) return {};
   const FreshnessCheck& freshness = pages_->get_freshness();
   const bool can_vote = has_buffered_work() && freshness.has_all_reads() && !statement_point_;
   if (can_vote && !is_stale_ && !freshness.has_sync_point()) return {};
   return confirm_execution();
+}
+
+Result<void> RowTransaction::confirm_plain_reads_in(PageTransaction& target) {
+  if (!TRY(plain_reads_.try_validate_in(target))) {
+    is_stale_ |= TRY(plain_reads_.remove_statements(PlainReads::Wait::kYes));
+    if (is_stale_) return make_stale_error();
+  }
+  if (TRY(shared_lock_markers_.add_to_attempt(target))) return {};
+  return make_conflict_error("the first shared lock on a table that this transaction has changed");
 }
 
 Result<void> RowTransaction::confirm_execution() {
@@ -217,6 +207,7 @@ Result<void> RowTransaction::confirm_execution() {
 
 Result<void> RowTransaction::confirm_reads(std::uint64_t first_number, ReadMode min_mode) {
   TRY(confirm_skipping_reads());
+  is_stale_ = is_stale_ || TRY(plain_reads_.has_stale_read(first_number));
   FreshnessCheck& freshness = pages_->get_freshness();
   if (!freshness.is_unconfirmed()) return {};
   const MonitorScope lock = services_.writer.acquire_lock();
@@ -243,7 +234,8 @@ Result<void> RowTransaction::compare_reads(std::uint64_t first_number, const Syn
   const std::span<const KeyRead> reads = reads_.get_reads_from(first_number);
   const TreeKeySet untracked_keys = list_untracked_keys(reads);
   for (const KeyRead& read : reads) {
-    if (read.mode < min_mode || read.mode > max_mode || read.is_untracked_key()) continue;
+    if (read.mode < min_mode || read.mode > max_mode || read.is_untracked_key() || read.is_plain)
+      continue;
     // The committed pages of a tree that this transaction has created are its own spills.
     if (pages_->has_allocated(read.tree)) continue;
     TRY(check_for_interrupt());
@@ -274,8 +266,24 @@ bool RowTransaction::is_logging() {
                                        pages_->validates_all_reads());
 }
 
-void RowTransaction::request_statement_point(ReadMode mode) {
-  if (mode != ReadMode::kSkipping || !follows_lock_ || statement_point_) return;
+// While the transaction buffers, RowPlacer locks and validates. With kSkipping, pages_ only reports
+// the leaves. That suffices after a move, because move_to_pages then repeats the reads.
+ReadMode RowTransaction::get_page_mode(const KeyRead& read) const {
+  if (read.is_plain) return ReadMode::kSkipping;
+  if (is_buffering_) {
+    return std::min(read.mode, has_advanced_snapshot_ ? ReadMode::kSkipping : ReadMode::kSnapshot);
+  }
+  return read.is_validated_search ? ReadMode::kValidated : read.mode;
+}
+
+void RowTransaction::request_statement_point(const KeyRead& read) {
+  if (read.is_plain && plain_query_) {
+    shared_lock_markers_.require_unmarked_writes();
+    if (!std::exchange(plain_query_->is_covered, true)) {
+      plain_reads_.add_statement(pages_, plain_query_->fingerprint, has_statement_snapshot_);
+    }
+  }
+  if (read.mode != ReadMode::kSkipping || !follows_lock_ || statement_point_) return;
   const MonitorScope lock = services_.writer.acquire_lock();
   statement_point_ = services_.sync_points.request_point();
 }
@@ -283,19 +291,25 @@ void RowTransaction::request_statement_point(ReadMode mode) {
 // Another transaction's lock on a row shows only in the version of its leaf.
 KeyRead RowTransaction::make_read(TreeId tree, KeyRead::Kind kind, ReadMode mode) {
   has_row_lock_ |= mode > ReadMode::kSnapshot;
+  validates_later_reads_ |= mode == ReadMode::kExclusive;
+  // The lookups of a writing statement are checks of constraints, or find rows that it changes.
+  const bool is_plain = plain_query_ && mode == ReadMode::kSnapshot &&
+                        (statement_kind_ == StatementKind::kRead || kind == KeyRead::Kind::kRange);
   const bool is_lock = mode == ReadMode::kExclusive ||
                        (mode == ReadMode::kValidated && kind == KeyRead::Kind::kValue);
   return {.tree = tree,
           .kind = kind,
           .mode = mode,
           .on_leaf_conflict = is_lock ? kFail : kIgnore,
-          .is_validated_search = is_later_search(mode)};
+          .is_validated_search = is_later_search(mode),
+          .is_plain = is_plain};
 }
 
 Result<std::optional<std::string_view>> RowTransaction::read_key(KeyRead read,
                                                                  std::string_view key) {
   const TreeId tree = read.tree;
-  const ReadMode mode = read.mode;
+  const ReadMode page_mode = get_page_mode(read);
+  const bool writes_leaf = read.on_leaf_conflict == kFail && read.mode != ReadMode::kValidated;
   const bool needs_leaf =
       !is_buffering_ || (read.on_leaf_conflict == kFail && !options_.is_replayed);
   if (const RowBuffer::Write* const write =
@@ -303,13 +317,20 @@ Result<std::optional<std::string_view>> RowTransaction::read_key(KeyRead read,
     return write->value;
   }
   reads_.end_read();
+  const std::uint64_t read_number = reads_.get_next_number();
   if (is_logging()) {
-    request_statement_point(mode);
+    request_statement_point(read);
     reads_.add_read(std::move(read)).range.begin = key;
   }
   const ReadView::PointRead point_read(pages_->get_view(),
                                        needs_leaf ? std::nullopt : std::optional(key));
-  return pages_->get(tree, key, get_page_mode(mode));
+  const std::optional<std::string_view> value = TRY(pages_->get(tree, key, page_mode));
+  if (writes_leaf && first_pages_ && !pages_->has_allocated(tree)) {
+    for (KeyRead& logged : reads_.get_reads_from(read_number)) {
+      TRY(compare_with_first_snapshot(logged));
+    }
+  }
+  return value;
 }
 
 Result<std::optional<std::string_view>> RowTransaction::get(TreeId tree, std::string_view key,
@@ -327,11 +348,11 @@ std::unique_ptr<Cursor> RowTransaction::scan(TreeId tree, KeyRange range, ScanDi
                                              ReadMode mode) {
   if (!is_logging() && !reads_buffer())
     return pages_->scan(tree, std::move(range), direction, mode);
-  std::unique_ptr<Cursor> cursor = pages_->scan(tree, range, direction, get_page_mode(mode));
+  KeyRead read = make_read(tree, KeyRead::Kind::kRange, mode);
+  std::unique_ptr<Cursor> cursor = pages_->scan(tree, range, direction, get_page_mode(read));
   if (reads_buffer()) cursor = writes_.overlay_cursor(std::move(cursor), tree, range, direction);
   if (!is_logging()) return cursor;
-  request_statement_point(mode);
-  KeyRead read = make_read(tree, KeyRead::Kind::kRange, mode);
+  request_statement_point(read);
   read.range = std::move(range);
   read.filter = search_filter_;
   return reads_.log_cursor(std::move(cursor), std::move(read), direction);
@@ -361,6 +382,7 @@ Result<bool> RowTransaction::write_if(KeyRead read, std::string_view key,
     logged.mode = is_written ? ReadMode::kExclusive : ReadMode::kSnapshot;
     if (!is_written) logged.on_leaf_conflict = kIgnore;
   }
+  validates_later_reads_ |= is_written && !value;
   if (is_written) TRY(write_derived(tree, key, value));
   return is_written;
 }
@@ -376,6 +398,7 @@ Result<bool> RowTransaction::insert_generated(TreeId tree, std::string_view key,
 
 Result<bool> RowTransaction::insert_derived(TreeId tree, std::string_view key,
                                             std::string_view value) {
+  shared_lock_markers_.record_write(tree);
   return insert_key(tree, key, value, kIgnore);
 }
 
@@ -394,6 +417,7 @@ Result<bool> RowTransaction::insert_key(TreeId tree, std::string_view key, std::
 }
 
 Result<void> RowTransaction::put(TreeId tree, std::string_view key, std::string_view value) {
+  shared_lock_markers_.record_write(tree);
   TRY(write_if({.tree = tree, .on_leaf_conflict = kFail}, key, std::nullopt, value));
   return {};
 }
@@ -435,6 +459,7 @@ Result<void> RowTransaction::log_shared_locks(PageTransaction& target) const {
 }
 
 Result<TreeId> RowTransaction::create_tree() {
+  validates_later_reads_ = true;
   TRY(stop_buffering());
   return pages_->create_tree();
 }
@@ -445,11 +470,13 @@ Result<TreeId> RowTransaction::salvage_tree(TreeId tree) {
 }
 
 Result<void> RowTransaction::drop_tree(TreeId tree) {
+  validates_later_reads_ = true;
   TRY(stop_buffering());
   return pages_->drop_tree(tree);
 }
 
 void RowTransaction::mark_schema_change(TreeId tree) {
+  validates_later_reads_ = true;
   has_barrier_ |= tree == kBarrierTree;
   if (is_buffering_ && tree != kBarrierTree) {
     altered_trees_.push_back(tree);
@@ -475,6 +502,7 @@ Result<void> RowTransaction::enforce_limits() {
 Result<void> RowTransaction::confirm_and_drop_reads() {
   TRY(stop_buffering());
   TRY(confirm_reads(0));
+  record_changed_leaf();
   reads_.drop_reads();
   return {};
 }

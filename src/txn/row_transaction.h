@@ -4,7 +4,7 @@
 
 #include <memory>
 
-#include "txn/read_log.h"
+#include "txn/plain_reads.h"
 #include "txn/row_buffer.h"
 #include "txn/shared_row_locks.h"
 
@@ -32,6 +32,7 @@ class RowTransaction final : public Transaction {
                  const TransactionOptions& options);
 
   Result<void> begin_statement(StatementKind kind) override;
+  Result<void> begin_query(const QueryOptions& query) override;
   Result<bool> advance_snapshot(bool may_move) override;
   [[nodiscard]] bool can_advance_snapshot() const {
     return is_buffering_ && !options_.is_serializable && !has_barrier_ && altered_trees_.empty();
@@ -71,6 +72,8 @@ class RowTransaction final : public Transaction {
                                   std::optional<std::string_view> key) override;
   void record_row_lock(TreeId tree, std::string_view key, RowLockKind kind) override {
     guards_.record_lock(tree, key, kind);
+    shared_lock_markers_.record_lock(tree, kind);
+    validates_later_reads_ |= kind == RowLockKind::kUniqueErase;
   }
   bool enforce_leaf_conflicts() override {
     options_.is_replayed = false;
@@ -107,6 +110,10 @@ class RowTransaction final : public Transaction {
   // Adds the shared locks that the redo must show to target. Requires finish_execution.
   Result<void> log_shared_locks(PageTransaction& target) const;
 
+  // Makes target validate what the plain reads depend on, and set the markers of the shared locks.
+  // Fails with kSerializationFailure if a plain read is stale, or should have been validated.
+  Result<void> confirm_plain_reads_in(PageTransaction& target);
+
   // Waits for the sync point, and fails with kSerializationFailure if the execution was stale.
   Result<void> confirm_execution();
 
@@ -123,6 +130,8 @@ class RowTransaction final : public Transaction {
   }
   // Returns whether a kSkipping read has turned out to have missed an earlier commit.
   [[nodiscard]] bool has_stale_search() const { return has_stale_search_; }
+  // Of a transaction on private pages: a leaf for which KeyRead::follows_leaf_change was set.
+  [[nodiscard]] std::optional<PageId> get_changed_leaf() const { return changed_leaf_; }
   [[nodiscard]] bool validates_first_statement() const { return validates_first_statement_; }
   // Returns whether it has marked kBarrierTree.
   [[nodiscard]] bool has_barrier() const { return has_barrier_; }
@@ -142,7 +151,20 @@ class RowTransaction final : public Transaction {
     std::size_t shared_lock_count = 0;
   };
 
+  // The current statement, if it may have plain reads.
+  struct PlainQuery {
+    std::uint64_t fingerprint = 0;
+    // Its snapshot is strong, or plain_reads_ has the statement.
+    bool is_covered = false;
+  };
+
   void mark_isolated_reads();
+  // Returns whether the transaction now reads the newest snapshot of the writer.
+  Result<bool> try_move_to_newest_snapshot();
+  Result<bool> try_move_to(std::shared_ptr<PageTransaction> newer);
+  // Sets KeyRead::follows_leaf_change for the logged write or lock of one key.
+  Result<void> compare_with_first_snapshot(KeyRead& read);
+  void record_changed_leaf();
   void take_snapshot(bool is_strong);
   Result<void> renew_snapshot();
   Result<void> finish_statement();
@@ -152,12 +174,8 @@ class RowTransaction final : public Transaction {
     return is_buffering_ || writes_.has_visibility_limit();
   }
   // Call before each read that is logged.
-  void request_statement_point(ReadMode mode);
-  // While the transaction buffers, RowPlacer locks and validates.
-  [[nodiscard]] ReadMode get_page_mode(ReadMode mode) const {
-    if (is_buffering_) return std::min(mode, ReadMode::kSnapshot);
-    return is_later_search(mode) ? ReadMode::kValidated : mode;
-  }
+  void request_statement_point(const KeyRead& read);
+  [[nodiscard]] ReadMode get_page_mode(const KeyRead& read) const;
   // Returns whether the read is a search that a row lock of an earlier statement may protect.
   [[nodiscard]] bool is_later_search(ReadMode mode) const {
     return mode == ReadMode::kSkipping && validates_searches();
@@ -190,9 +208,15 @@ class RowTransaction final : public Transaction {
   TransactionServices& services_;
   ClientFiber& fiber_;
   TransactionOptions options_;
-  std::unique_ptr<PageTransaction> pages_;
+  std::shared_ptr<PageTransaction> pages_;
+  // The snapshot at which the page checks start, if begin_query has replaced it in pages_.
+  std::shared_ptr<PageTransaction> first_pages_;
+  // The last leaf that was found to be the same in both.
+  PageId unchanged_leaf_ = PageId::kNone;
+  std::optional<PageId> changed_leaf_;
 
   ReadLog reads_;
+  PlainReads plain_reads_{services_, fiber_, reads_};
   std::shared_ptr<const SearchFilter> search_filter_;
   RowBuffer writes_;
   std::vector<TreeId> altered_trees_;
@@ -210,9 +234,17 @@ class RowTransaction final : public Transaction {
   // Because of an earlier lock, the statement keeps the snapshot but must not miss later commits.
   bool follows_lock_ = false;
   bool has_advanced_snapshot_ = false;
+  StatementKind statement_kind_ = StatementKind::kRead;
+  // begin_query has given the current statement the newest snapshot of the writer.
+  bool has_statement_snapshot_ = false;
+  std::optional<PlainQuery> plain_query_;
+  // It holds a lock for which PostgreSQL may block others without a trace here, so no later read is
+  // plain: that of a locking clause, an erased key or a schema change.
+  bool validates_later_reads_ = false;
   // Set while the kSkipping reads of such a statement are unconfirmed.
   SyncPointRef statement_point_;
   MonotonicTime last_confirmation_time_;
+  MonotonicTime last_move_time_;
   bool has_tried_to_write_ = false;
   // That was so before the current statement.
   bool follows_write_ = false;
@@ -225,6 +257,7 @@ class RowTransaction final : public Transaction {
   absl::btree_map<TreeKey, IsolatedKey> isolated_keys_;
   std::vector<SharedRowLock> shared_locks_;
   LockGuards guards_{services_, fiber_};
+  SharedLockMarkers shared_lock_markers_;
 };
 
 }  // namespace quorate

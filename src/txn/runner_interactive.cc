@@ -218,8 +218,14 @@ Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, RetrySt
   TRY(run_without_expiry(retry_state.ticket.get(), [&] { return transaction.finish_execution(); }));
   if (!transaction.has_buffered_work()) {
     if (transaction.get_pages().has_pages()) TRY(exclude_validations(retry_state));
-    return commit_pages(TRY(transaction.get_pages().prepare_attempt()), retry_state,
-                        transaction.get_options().max_retries);
+    PreparedAttempt prepared = TRY(transaction.get_pages().prepare_attempt());
+    if (const std::optional<PageId> leaf = transaction.get_changed_leaf()) {
+      return Outcome{.kind = Outcome::Kind::kAborted,
+                     .write_set = prepared.attempt,
+                     .reason = {.page = *leaf,
+                                .conflicting_slot = writer_.get_reader().find_last_writer(*leaf)}};
+    }
+    return commit_pages(std::move(prepared), retry_state, transaction.get_options().max_retries);
   }
   // The placement is a one-shot transaction, so it follows the writer's undecided attempts, and is
   // repeated after a lost vote.

@@ -61,9 +61,25 @@ enum class StatementKind : std::uint8_t {
   kAdvisoryLock,
 };
 
-// kShare conflicts with kUpdate of the same row. The other two name an entry of a referenced index
-// instead, and conflict with each other.
-enum class RowLockKind : std::uint8_t { kShare, kUpdate, kKeyShare, kKeyUpdate };
+enum class RowLockKind : std::uint8_t {
+  // These two conflict on a row.
+  kShare,
+  kUpdate,
+  // These two conflict on an entry of a referenced index.
+  kKeyShare,
+  kKeyUpdate,
+  // Erases an entry of a unique secondary index.
+  kUniqueErase,
+};
+
+struct QueryOptions {
+  // Equal queries have the same one.
+  std::uint64_t fingerprint = 0;
+  // No earlier statement will read again.
+  bool may_move = false;
+  // A new snapshot must include every acknowledged commit.
+  bool is_strong = false;
+};
 
 enum class SavepointId : std::uint64_t {};
 
@@ -82,9 +98,15 @@ class Transaction {
 
   // Call before each statement. PostgreSQL would block a statement that locks a row, and under READ
   // COMMITTED show the later ones what the other transaction wrote. So once a transaction locks
-  // rows, the reads of all its statements but the first are validated. Until then, a READ COMMITTED
-  // transaction starts over at a new snapshot here, which requires that it has no cursor.
+  // rows, the reads of all its statements but the first are validated, unless begin_query exempts
+  // them. Until then, a READ COMMITTED transaction starts over at a new snapshot here, which
+  // requires that it has no cursor.
   virtual Result<void> begin_statement(StatementKind kind) = 0;
+
+  // Call after begin_statement for a query without kSkipping reads. After a write under READ
+  // COMMITTED, moves to the newest snapshot of the writer if advance_snapshot could, and exempts
+  // the plain reads of the query from validation (W15).
+  virtual Result<void> begin_query(const QueryOptions& /*query*/) { return {}; }
 
   // Call after begin_statement for a statement with kSkipping reads. may_move says that no earlier
   // one will read again. If those reads must not miss later commits, moves to a current snapshot,
@@ -150,8 +172,8 @@ class Transaction {
   virtual Result<void> write_derived(TreeId tree, std::string_view key,
                                      std::optional<std::string_view> value) = 0;
 
-  // Call wherever PostgreSQL would take, or wait for, a lock of kind. It has an effect only if an
-  // exclusive holder of the row calls enforce_leaf_conflicts. See lock_guards.h.
+  // Call wherever PostgreSQL would take, or wait for, a lock of kind. See lock_guards.h and
+  // shared_lock_markers.h.
   virtual void record_row_lock(TreeId tree, std::string_view key, RowLockKind kind) = 0;
   // Call for FOR SHARE, after a kValidated read of the row. See shared_row_locks.h.
   // key is absent for FOR KEY SHARE, which must fail no update.

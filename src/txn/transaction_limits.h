@@ -21,6 +21,8 @@ struct TransactionLimits {
   std::size_t immediate_write_count = 32;
   // Sorting this many bytes of deferred entries takes a few milliseconds, without a yield.
   std::size_t max_deferred_write_bytes = std::size_t{4} << 20U;
+  // A transaction keeps about this many snapshots for its unconfirmed plain reads (W15).
+  std::size_t max_unconfirmed_statement_count = 16;
   // A transaction that polls for another's commit learns within this time that it cannot see it.
   Duration confirmation_interval = std::chrono::milliseconds(500);
 };

@@ -105,6 +105,7 @@ void TreeMaintainer::start() {
       if (started_tree == PageId::kNone) return;
       count_failure(runner.run_maintenance({}, [&](PageTransaction& transaction) -> Result<void> {
         TRY(erase_lock_guards(transaction, started_tree));
+        TRY(erase_shared_lock_marker(transaction, started_tree));
         return erase_key_markers(transaction, started_tree);
       }));
     };

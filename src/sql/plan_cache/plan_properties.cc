@@ -185,4 +185,12 @@ bool skips_locked_rows(const Plan& plan) {
                              &plan::TableScan::skips_locked_rows);
 }
 
+bool has_nowait_lock(const Plan& plan) {
+  return std::ranges::any_of(list_nodes<plan::Lock>(plan), [](const plan::Lock* node) {
+    return std::ranges::any_of(node->tables, [](const plan::LockedTable& table) {
+      return table.lock.policy == RowLockPolicy::kNoWait;
+    });
+  });
+}
+
 }  // namespace quorate

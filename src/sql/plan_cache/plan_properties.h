@@ -37,5 +37,6 @@ struct SettingReads {
 [[nodiscard]] std::vector<const TableSchema*> list_scanned_tables(const Plan& plan);
 
 [[nodiscard]] bool skips_locked_rows(const Plan& plan);
+[[nodiscard]] bool has_nowait_lock(const Plan& plan);
 
 }  // namespace quorate

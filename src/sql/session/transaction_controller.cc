@@ -147,6 +147,7 @@ Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(PreparedS
                                                                        bool may_change_columns) {
   TRY(acquire_snapshot());
   std::shared_ptr<CachedPlan> plan = TRY(statement.get_current_plan(context_, may_change_columns));
+  const bool follows_write = state_.execution.has_writing_statement;
   // A new snapshot can have another catalog, in which a view locks rows.
   for (std::optional<StatementKind> kind; kind < plan->kind;) {
     kind = plan->kind;
@@ -165,6 +166,14 @@ Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(PreparedS
     context_.used_trees.retain_snapshot(*context_.transaction);
     if (!TRY(context_.transaction->advance_snapshot(!portals_.has_unfinished_query())))
       context_.get_locks().record_outdated_search();
+  } else if (follows_write && is_interactive() && !plan->plan->accesses.empty() &&
+             get_options().is_read_committed) {
+    context_.used_trees.retain_snapshot(*context_.transaction);
+    TRY(context_.transaction->begin_query(
+        {.fingerprint = plan->fingerprint,
+         .may_move = !portals_.has_unfinished_query(),
+         // NOWAIT fails on a row that has changed since the snapshot.
+         .is_strong = plan->kind == StatementKind::kLocking && has_nowait_lock(*plan->plan)}));
   }
   state_.execution.has_read_tables |= !plan->plan->accesses.empty();
   record_statement(plan->fingerprint);

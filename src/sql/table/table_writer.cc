@@ -351,6 +351,9 @@ Result<void> TableWriter::remove_from_index(StatementContext& context, const Ind
   if (!index.is_maintained) return {};
   const std::optional<std::string_view> value =
       TRY(get_encoder(index).encode_entry(context, old_values_, row_key, old_index_key_));
+  if (value && index.is_unique()) {
+    context.transaction->record_row_lock(index.tree, old_index_key_, RowLockKind::kUniqueErase);
+  }
   if (!value) return {};
   // Until a unique index is complete, its entry may belong to a duplicate of this row.
   if (!index.is_readable &&

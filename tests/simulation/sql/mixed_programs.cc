@@ -35,6 +35,16 @@ Result<void> combine_writes(SqlClient& client, const SqlDataset& dataset) {
   });
 }
 
+// The clock arms the guards of the earlier locks (W14), and the count can be a plain read (W15).
+Result<void> read_between_writes(SqlClient& client, const SqlDataset& dataset) {
+  return client.run_transaction([&]() -> Result<void> {
+    TRY(run_write_program(client, dataset));
+    TRY(client.write("SELECT WHERE clock_timestamp() IS NULL"));
+    TRY(client.write("SELECT FROM accounts HAVING count(balance) < 0"));
+    return run_write_program(client, dataset);
+  });
+}
+
 // --- Savepoints ---
 
 Result<void> roll_back_statement(SqlClient& client, const SqlDataset& dataset) {
@@ -47,6 +57,8 @@ Result<void> roll_back_statement(SqlClient& client, const SqlDataset& dataset) {
        "ALTER TABLE items ADD CHECK (id >= 0)", "REINDEX TABLE parents"});
   return client.run_transaction([&]() -> Result<void> {
     TRY(run_write_program(client, dataset));
+    // After a locking clause, READ COMMITTED does not move past a change of what it has read.
+    TRY(client.query("SELECT FROM items WHERE id IS NULL FOR UPDATE"));
     const Transcript expected = TRY(client.query(checksum_query));
     TRY(client.query("SAVEPOINT interrupted"));
     TRY(client.query(
@@ -133,6 +145,7 @@ Result<void> create_mixed_dataset(SqlClient& client, const SqlDataset& dataset) 
 std::vector<SqlProgram> list_mixed_programs() {
   std::vector<SqlProgram> programs = {
       {"combine_writes", combine_writes, 3, kConstraintErrors},
+      {"read_between_writes", read_between_writes, 3, kConstraintErrors},
       {"roll_back_statement", roll_back_statement, 3, "23502 23503 23505 23514 57014"},
       // A connection ends if its writer loses the epoch of its row locks.
       {"claim_item", claim_item, 4, "23502 23503 23505 23514 57P01"},

@@ -5,6 +5,7 @@
 #include "sql/catalog/catalog_store.h"
 #include "tests/simulation/random_cluster.h"
 #include "tests/simulation/sql/sql_programs.h"
+#include "tests/simulation/transaction_limits.h"
 #include "tests/simulation/workload/dropped_tree_checker.h"
 #include "tests/simulation/workload/version_order.h"
 #include "tests/support/memory_temporary_storage.h"
@@ -206,16 +207,6 @@ class SqlRun {
   Scheduler& scheduler_ = cluster_.get_scheduler();
   DroppedTreeChecker dropped_tree_checker_{cluster_};
 };
-
-TransactionLimits draw_transaction_limits(Random& random) {
-  return {.max_unconfirmed_leaf_count = random.draw_size(1, 256),
-          .max_logged_read_count = random.draw_size(4, 65'536),
-          .max_buffered_write_bytes = random.draw_size(1024, std::size_t{1} << 20U),
-          .max_atomic_operation_count = random.draw_size(2, 4096),
-          .immediate_write_count = random.draw_size(1, 32),
-          .max_deferred_write_bytes = random.draw_size(256, std::size_t{1} << 20U),
-          .confirmation_interval = random.draw_duration(1ms, 500ms)};
-}
 
 }  // namespace
 

@@ -172,9 +172,11 @@ class ReadCommittedTest : public LaggingSessionFixture {
 };
 
 TEST_F(ReadCommittedTest, CommittedTransactionsHaveResultsThatPostgresAllows) {
-  constexpr int kScheduleCount = 1500;
+  constexpr int kScheduleCount = 3000;
   int double_commit_count = 0;
   for (int schedule = 0; schedule < kScheduleCount; ++schedule) {
+    // New trees have no markers of shared locks, so the reads after a write are plain again.
+    if (schedule % 2 == 0) session_.run_statements("TRUNCATE invoice, line, report");
     session_.run_statements(kReset);
     std::vector<Client> clients = run_random_schedule();
     if (clients.size() == 2 && clients[1].early_statement_count > 0) ++double_commit_count;

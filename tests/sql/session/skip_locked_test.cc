@@ -325,7 +325,7 @@ TEST_P(LaterSkipLockedTest, NewSnapshotHidesNoEarlierConflict) {
       "CREATE TABLE parents (id int PRIMARY KEY, total int); INSERT INTO parents VALUES (1, 0);"
       "CREATE TABLE children (id int REFERENCES parents)");
   for (const auto& [sql, rival_sql] : std::vector<std::pair<std::string_view, std::string_view>>{
-           {"TABLE parents", "UPDATE parents SET total = total + 1"},
+           {"TABLE depots FOR KEY SHARE; TABLE parents", "UPDATE parents SET total = total + 1"},
            {"UPDATE parents SET total = 0", "TABLE parents FOR NO KEY UPDATE"},
            {"TABLE parents FOR UPDATE NOWAIT", "TABLE parents FOR NO KEY UPDATE"},
            {"INSERT INTO children VALUES (1)", "TABLE parents FOR UPDATE"}}) {
@@ -338,7 +338,7 @@ TEST_P(LaterSkipLockedTest, NewSnapshotHidesNoEarlierConflict) {
         strong_reader_.run_statements(ending);
         // Replay accepts unchanged reads at the new snapshot, and unchanged results without DDL.
         const bool is_replayed =
-            GetParam().starts_with("SET") && sql != "TABLE parents" &&
+            GetParam().starts_with("SET") && !sql.ends_with("TABLE parents") &&
             (ending == "SELECT" || (is_rival_first && !sql.starts_with("INSERT")));
         EXPECT_THAT(strong_reader_.execute_query("COMMIT"),
                     has_responses(is_replayed ? "COMMIT" : "ERROR 40001"))

@@ -1,204 +1,132 @@
-// Which snapshot a statement gets, and which output of a failed execution reaches the client.
+// Under READ COMMITTED, the statements after the first write have snapshots of their own.
 
 #include "tests/sql/session/lagging_session_fixture.h"
 
 namespace quorate {
 namespace {
 
+constexpr std::string_view kUpdate = "UPDATE accounts SET balance = balance + 1 WHERE id = 1;";
+constexpr std::string_view kRead = "SELECT total FROM totals WHERE id = 1;";
+constexpr std::string_view kChangeRead = "UPDATE totals SET total = total + 1;";
+
 class StatementSnapshotTest : public LaggingSessionFixture {
  protected:
-  StatementSnapshotTest() {
-    session_.run_statements(R"(
-        CREATE TABLE parcels (id serial PRIMARY KEY, weight int); INSERT INTO parcels VALUES (1, 0);
-        CREATE VIEW locked_parcels AS SELECT id FROM parcels FOR UPDATE;
-        CREATE TABLE imports (id int))");
+  StatementSnapshotTest() { create_tables(); }
+
+  void create_tables() {
+    session_.run_statements(
+        "DROP TABLE IF EXISTS notes, accounts, totals;"
+        "CREATE TABLE accounts (id int PRIMARY KEY, balance int DEFAULT 0, name text UNIQUE);"
+        "CREATE TABLE totals (id int PRIMARY KEY, total int DEFAULT 0);"
+        "CREATE TABLE notes (total_id int REFERENCES totals);"
+        "INSERT INTO accounts SELECT generate_series(1, 2000); INSERT INTO totals VALUES (1)");
   }
 
-  // Commits parcel 2, which the writer of session_ does not receive.
-  void insert_remote_parcel() {
-    peer_.run_statements("INSERT INTO parcels VALUES (2, 0)");
-    CHECK(session_.select_rows("SELECT max(id) FROM parcels") == Transcript{"1"});
+  void begin_with(std::string_view sql) {
+    session_.run_statements(fmt::format("BEGIN ISOLATION LEVEL READ COMMITTED; {}", sql));
   }
+
+  // Commits sql on the other writer, and lets that of session_ apply it.
+  void commit_and_apply(std::string_view sql) {
+    peer_.run_statements(sql);
+    strong_reader_.run_statements(kRead);
+  }
+
+  std::string commit() { return session_.execute_query("COMMIT").back(); }
 };
 
-TEST_F(StatementSnapshotTest, CancelledOneShotSendsNoUnconfirmedRows) {
-  insert_remote_parcel();
-  session_.on_command_complete = [&](const Transcript&) {
-    session_.get_session().interrupt(Error({.code = ErrorCode::kQueryCanceled}));
-  };
-  EXPECT_THAT(session_.execute_query("SELECT max(id) FROM parcels; INSERT INTO imports VALUES (1)"),
-              has_responses("ERROR 57014"));
+TEST_F(StatementSnapshotTest, PlainReadsSeeLaterCommitsAndFailNoCommit) {
+  begin_with(kUpdate);
+  for (int total = 0; total < 50; ++total) {
+    EXPECT_THAT(session_.select_rows(kRead), has_responses(std::to_string(total)));
+    commit_and_apply(kChangeRead);
+  }
+  EXPECT_EQ(commit(), "COMMIT");
 }
 
-TEST_F(StatementSnapshotTest, SavepointTakesNoSnapshot) {
-  strong_reader_.run_statements("BEGIN; SAVEPOINT first; SAVEPOINT second; RELEASE second");
-  insert_remote_parcel();
-  EXPECT_THAT(strong_reader_.select_rows("SELECT max(id) FROM parcels"), has_responses("2"));
+TEST_F(StatementSnapshotTest, ForeignKeyFindsAParentThatFollowsTheFirstWrite) {
+  begin_with(kUpdate);
+  commit_and_apply("INSERT INTO totals VALUES (2)");
+  session_.run_statements("INSERT INTO notes VALUES (2)");
+  EXPECT_EQ(commit(), "COMMIT");
 }
 
-TEST_F(StatementSnapshotTest, ReadCommittedWriteAfterAnAdvisoryLockGetsASnapshot) {
-  strong_reader_.run_statements(
-      "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT pg_advisory_xact_lock(1)");
-  insert_remote_parcel();
-  EXPECT_THAT(strong_reader_.execute_query("DELETE FROM parcels"), has_responses("DELETE 2"));
-}
-
-TEST_F(StatementSnapshotTest, SavepointBeforeTheSnapshotUndoesWritesAndKeepsTheNewCatalog) {
-  strong_reader_.run_statements("BEGIN; SAVEPOINT first; ROLLBACK TO first");
-  peer_.run_statements("ALTER TABLE imports ALTER id TYPE text");
-  strong_reader_.run_statements("INSERT INTO imports VALUES ('a')");
-  strong_reader_.run_statements("ROLLBACK TO first; INSERT INTO imports VALUES ('b'); COMMIT");
-  EXPECT_THAT(strong_reader_.select_rows("TABLE imports"), has_responses("b"));
-}
-
-TEST_F(StatementSnapshotTest, SavepointBeforeTheSnapshotFixesTheIsolationLevel) {
-  session_.run_statements("BEGIN; SAVEPOINT first");
-  EXPECT_THAT(session_.execute_query("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE"),
-              has_responses("ERROR 25001"));
-}
-
-TEST_F(StatementSnapshotTest, WriteAfterAReadOnlySavepointIsConfirmed) {
-  insert_remote_parcel();
-  session_.run_statements(
-      "BEGIN; SAVEPOINT first; SET TRANSACTION READ ONLY; SELECT 1; ROLLBACK TO first");
-  EXPECT_THAT(session_.execute_query("DELETE FROM parcels WHERE id = 2"),
-              has_responses("DELETE 1"));
-}
-
-TEST_F(StatementSnapshotTest, EachQueryOfAReadCommittedBatchGetsASnapshot) {
-  session_.run_statements("SET default_transaction_isolation = 'read committed'");
-  session_.on_command_complete = [&](const Transcript&) {
-    peer_.run_statements("UPDATE parcels SET weight = 5");
-  };
-  EXPECT_THAT(session_.execute_query("SELECT weight FROM parcels; SELECT weight FROM parcels"),
-              has_responses("0", "SELECT 1", "5", "SELECT 1"));
-}
-
-TEST_F(StatementSnapshotTest, WriteOnATableWithManyConflictsKeepsItsSnapshot) {
-  for (int count = 0; count < 40; ++count) {
-    TestSession loser(database_);
-    loser.run_statements("BEGIN; SELECT 1");
-    session_.run_statements("UPDATE parcels SET weight = weight + 1");
-    ASSERT_THAT(loser.execute_query("SELECT weight FROM parcels FOR UPDATE; COMMIT"),
-                has_responses(std::to_string(count), "SELECT 1", "ERROR 40001"));
+TEST_F(StatementSnapshotTest, StaleReadFailsOnceAndThenSynchronizes) {
+  for (const auto& [total, outcome] : {std::pair("0", "ERROR 40001"), {"2", "COMMIT"}}) {
+    begin_with(kUpdate);
+    peer_.run_statements(kChangeRead);
+    EXPECT_THAT(session_.select_rows(kRead), has_responses(total));
+    EXPECT_EQ(commit(), outcome);
   }
 }
 
-TEST_F(StatementSnapshotTest, LockAfterAQueryOfTheSameBatchSeesCurrentData) {
-  insert_remote_parcel();
-  EXPECT_EQ(
-      session_.execute_query("TABLE imports; SELECT * FROM locked_parcels WHERE id = 2").back(),
-      "SELECT 1");
+TEST_F(StatementSnapshotTest, PageChecksStartAtTheFirstWrite) {
+  for (const std::string_view sql :
+       {"INSERT INTO totals VALUES (2)",
+        "INSERT INTO totals VALUES (2); CREATE TABLE unbuffered ()",
+        "TABLE totals; CREATE TABLE unbuffered (); INSERT INTO totals VALUES (2)"}) {
+    begin_with(kUpdate);
+    commit_and_apply(kChangeRead);
+    session_.run_statements(sql);
+    EXPECT_EQ(commit(), "ERROR 40001") << sql;
+  }
 }
 
-TEST_F(StatementSnapshotTest, QueryThatStartsAtBindCountsAsAQueryOfTheBatch) {
-  EXPECT_EQ(session_
-                .execute_batch({ParseRequest{.sql = "TABLE imports"}, BindRequest{},
-                                ParseRequest{.sql = "TABLE locked_parcels"}, BindRequest{},
-                                ExecuteRequest{}})
-                .back(),
-            "SELECT 1");
+TEST_F(StatementSnapshotTest, ReadIsValidatedIfPostgresWouldHaveBlockedItsWriter) {
+  for (const auto& [lock, rival] : std::vector<std::pair<std::string_view, std::string_view>>{
+           {"SELECT FROM accounts WHERE id = 1 FOR UPDATE;", ""},
+           {"DELETE FROM accounts WHERE id = 1;", ""},
+           {"ALTER TABLE notes ADD body text;", ""},
+           {kUpdate, "SELECT FROM accounts WHERE id = 1 FOR SHARE;"},
+           {kUpdate, "BEGIN; SELECT FROM accounts WHERE id = 1 FOR SHARE;"},
+           {kUpdate, "INSERT INTO accounts VALUES (1) ON CONFLICT DO NOTHING;"},
+           {"INSERT INTO accounts VALUES (0, 0, 'a');",
+            "INSERT INTO accounts VALUES (3000, 0, 'a'); DELETE FROM accounts WHERE id = 3000;"}}) {
+    create_tables();
+    // The first iteration learns of the rival at its commit, and the second before its read.
+    for (int iteration = 0; iteration < 2; ++iteration) {
+      begin_with(fmt::format("{}{}", lock, kRead));
+      peer_.run_statements(fmt::format("{}{}", rival, kChangeRead));
+      peer_.run_statements("COMMIT");
+      EXPECT_EQ(commit(), "ERROR 40001") << lock << rival << iteration;
+    }
+  }
 }
 
-TEST_F(StatementSnapshotTest, UnpreparedQueryHasTheColumnsOfItsSnapshot) {
-  TestSession administrator(database_);
-  // Adds a column after the first snapshot of a query, which is that of its preparation.
-  int begin_count = 0;
-  writer_.after_begin = [&] {
-    if (++begin_count == 1) administrator.run_statements("ALTER TABLE parcels ADD note text");
-  };
-  EXPECT_THAT(
-      session_.execute_batch({ParseRequest{.sql = "TABLE parcels"}, BindRequest{},
-                              DescribeRequest{.target = RequestTarget::kPortal}, ExecuteRequest{}}),
-      testing::Contains("1|0|NULL"));
-  EXPECT_EQ(session_.last_columns.size(), 3);
-  writer_.after_begin = nullptr;
+TEST_F(StatementSnapshotTest, OwnFirstSharedLockDoesNotFailAnEarlierPlainRead) {
+  for (const std::string_view ending : {"", "CREATE TABLE unbuffered ()"}) {
+    create_tables();
+    begin_with(fmt::format("{}{} SELECT FROM accounts WHERE id = 2000 FOR SHARE; {}", kUpdate,
+                           kRead, ending));
+    EXPECT_EQ(commit(), "COMMIT") << ending;
+  }
 }
 
-TEST_F(StatementSnapshotTest, FailedTransactionChainsTheModesThatItInherited) {
-  session_.run_statements("BEGIN ISOLATION LEVEL SERIALIZABLE; COMMIT AND CHAIN");
-  EXPECT_EQ(session_.execute_query("SET TRANSACTION READ ONLY; SELECT 1 / 0").back(),
-            "ERROR 22012");
-  session_.run_statements("ROLLBACK AND CHAIN");
-  EXPECT_THAT(session_.select_rows("SHOW transaction_isolation"), has_responses("serializable"));
-  EXPECT_THAT(session_.select_rows("SHOW transaction_read_only"), has_responses("off"));
+TEST_F(StatementSnapshotTest, TruncateAfterACopyLosesNoRow) {
+  for (const std::string_view later_read : {std::string_view("SELECT"), kRead}) {
+    begin_with(fmt::format(
+        "{} UPDATE accounts SET balance = (SELECT count(*) FROM notes) WHERE id = 1", kUpdate));
+    commit_and_apply("INSERT INTO notes VALUES (1)");
+    session_.run_statements(fmt::format("{}; TRUNCATE notes", later_read));
+    EXPECT_EQ(commit(), "ERROR 40001") << later_read;
+  }
 }
 
-TEST_F(StatementSnapshotTest, PreparedLiteralSurvivesAnUnrelatedSchemaChange) {
-  session_.run_statements(
-      "SET DateStyle = DMY; PREPARE day AS SELECT date '02/01/2027' FROM parcels");
-  session_.run_statements("SET DateStyle = MDY; ALTER TABLE imports ADD note text");
-  EXPECT_THAT(session_.select_rows("EXECUTE day"), has_responses("2027-01-02"));
+TEST_F(StatementSnapshotTest, LargeUpdateCommitsBesideAnInsertOutsideItsRange) {
+  for (const std::string_view index : {"CREATE INDEX ON charges (charged_on)", ""}) {
+    session_.run_statements(fmt::format(
+        "DROP TABLE IF EXISTS charges;"
+        "CREATE TABLE charges (id bigserial PRIMARY KEY, charged_on date, is_billed bool); {}",
+        index));
+    session_.run_statements(
+        "INSERT INTO charges (charged_on) SELECT date '2026-01-01' + n / 70000 FROM "
+        "generate_series(1, 72000) n");
+    begin_with(fmt::format("{} UPDATE charges SET is_billed = true WHERE charged_on < '2026-01-02'",
+                           kUpdate));
+    peer_.run_statements("INSERT INTO charges (charged_on) VALUES ('2027-06-01')");
+    EXPECT_EQ(commit(), "COMMIT") << index;
+  }
 }
-
-TEST_F(StatementSnapshotTest, SetvalStoresNoUnconfirmedRead) {
-  insert_remote_parcel();
-  EXPECT_THAT(session_.execute_query(
-                  "DELETE FROM imports; SELECT setval('parcels_id_seq', max(id)) FROM parcels"),
-              has_responses("DELETE 0", "2", "SELECT 1"));
-}
-
-TEST_F(StatementSnapshotTest, SetvalOfABlockStoresNoStaleRead) {
-  insert_remote_parcel();
-  EXPECT_THAT(
-      session_.execute_query("BEGIN; SELECT setval('parcels_id_seq', max(id)) FROM parcels"),
-      has_responses("BEGIN", "2", "SELECT 1"));
-}
-
-class StaleSetvalTest : public StatementSnapshotTest,
-                        public testing::WithParamInterface<const char*> {};
-
-INSTANTIATE_TEST_SUITE_P(
-    Statements, StaleSetvalTest,
-    testing::Values(
-        R"(BEGIN; SELECT set_config('application_name', max(id)::text, true) FROM parcels;
-           SELECT setval('parcels_id_seq', current_setting('application_name')::int))",
-        R"(SELECT set_config('application_name', max(id)::text, true) FROM parcels;
-           SELECT setval('parcels_id_seq', current_setting('application_name')::int))",
-        "BEGIN; CREATE TABLE result AS SELECT setval('parcels_id_seq', max(id)) FROM parcels",
-        "CREATE TABLE result AS SELECT setval('parcels_id_seq', max(id)) FROM parcels"),
-    [](const auto& instance) { return fmt::format("statement_{}", instance.index); });
-
-TEST_P(StaleSetvalTest, StoresNoStaleMaximum) {
-  insert_remote_parcel();
-  const std::string response = session_.execute_query(GetParam()).back();
-  EXPECT_THAT(peer_.select_rows("SELECT last_value, is_called FROM parcels_id_seq"),
-              has_responses(response == "ERROR 40001" ? "1|f" : "2|t"));
-}
-
-TEST_F(StatementSnapshotTest, ReplacedReadCommittedSnapshotIsRenewedWithItsCatalog) {
-  TestSession administrator(database_);
-  session_.run_statements("SET default_transaction_isolation = 'read committed'");
-  // The schema changes between the replacement of the snapshot and its renewal.
-  session_.on_command_complete = [&, is_first = true](const Transcript&) mutable {
-    if (!std::exchange(is_first, false)) return;
-    writer_.after_begin = [&, has_run = false]() mutable {
-      if (!std::exchange(has_run, true)) administrator.run_statements("DROP VIEW locked_parcels");
-    };
-  };
-  EXPECT_THAT(
-      session_.execute_query(
-          "SELECT nextval('parcels_id_seq'); SELECT nextval('parcels_id_seq') FROM parcels"),
-      has_responses("1", "SELECT 1", "2", "SELECT 1"));
-  writer_.after_begin = nullptr;
-}
-
-class WritingPlanTest : public StatementSnapshotTest,
-                        public testing::WithParamInterface<std::string> {};
-
-TEST_P(WritingPlanTest, SeesTheAcknowledgedCommit) {
-  session_.run_statements("PREPARE step AS SELECT 1; PREPARE lock AS TABLE locked_parcels");
-  insert_remote_parcel();
-  EXPECT_THAT(session_.execute_query(GetParam()), testing::Contains("2"));
-}
-
-INSTANTIATE_TEST_SUITE_P(
-    Statements, WritingPlanTest,
-    testing::Values("SELECT setval('parcels_id_seq', max(id)) FROM parcels",
-                    "SELECT * FROM (SELECT id FROM parcels WHERE id = 2 FOR UPDATE) AS locked",
-                    "SELECT 1; SELECT * FROM locked_parcels WHERE id = 2", "EXECUTE lock",
-                    "DEALLOCATE step; PREPARE step AS DELETE FROM parcels WHERE id = 2 RETURNING "
-                    "id; EXECUTE step"));
 
 }  // namespace
 }  // namespace quorate

@@ -30,6 +30,10 @@ class BlockingTransaction final : public Transaction {
     return caller_.run_call([&] { return target_.begin_statement(kind); });
   }
 
+  Result<void> begin_query(const QueryOptions& query) override {
+    return caller_.run_call([&] { return target_.begin_query(query); });
+  }
+
   Result<bool> advance_snapshot(bool may_move) override {
     return caller_.run_call([&] { return target_.advance_snapshot(may_move); });
   }
