@@ -26,7 +26,11 @@ add_layer_test(btree)
 add_layer_test(protocol)
 add_layer_test(storage)
 add_layer_test(writer)
-add_layer_test(txn)
+
+add_library(quorate_test_volume STATIC support/engine/test_volume.cc)
+target_include_directories(quorate_test_volume PUBLIC ${PROJECT_SOURCE_DIR})
+target_link_libraries(quorate_test_volume PUBLIC quorate_simulated_cluster)
+add_layer_test(txn quorate_test_volume)
 
 add_library(postgres_server STATIC support/postgres_server.cc)
 target_include_directories(postgres_server PUBLIC ${PROJECT_SOURCE_DIR})
@@ -34,10 +38,9 @@ target_link_libraries(postgres_server PUBLIC quorate_base PostgreSQL::PostgreSQL
 
 add_layer_test(types postgres_server)
 
-add_library(quorate_sql_test_support STATIC support/engine/test_volume.cc
-            support/engine/test_writer.cc support/test_session.cc)
+add_library(quorate_sql_test_support STATIC support/engine/test_writer.cc support/test_session.cc)
 target_include_directories(quorate_sql_test_support PUBLIC ${PROJECT_SOURCE_DIR})
-target_link_libraries(quorate_sql_test_support PUBLIC quorate_sql quorate_simulated_cluster)
+target_link_libraries(quorate_sql_test_support PUBLIC quorate_sql quorate_test_volume)
 add_layer_test(sql postgres_server quorate_sql_test_support)
 
 add_layer_test(pgwire quorate_sql_test_support postgres_server)

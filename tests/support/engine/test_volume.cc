@@ -11,16 +11,16 @@ using simulation::get_writer_id;
 constexpr Duration kLatency = std::chrono::microseconds(2);
 constexpr Duration kCallTimeout = std::chrono::minutes(5);
 
-simulation::ClusterOptions create_cluster_options() {
+simulation::ClusterOptions create_cluster_options(const TransactionLimits& limits) {
   spdlog::set_level(spdlog::level::err);
   return {.writer_count = simulation::kMaxWriterCount,
           .storage = {.wal_file_bytes = std::size_t{256} << 10U},
-          .engine = {.cache_bytes = std::size_t{16} << 20U}};
+          .engine = {.cache_bytes = std::size_t{16} << 20U, .limits = limits}};
 }
 
 }  // namespace
 
-TestVolume::TestVolume() : cluster_(create_cluster_options()) {
+TestVolume::TestVolume(const TransactionLimits& limits) : cluster_(create_cluster_options(limits)) {
   cluster_.get_network().get_conditions() = {.latency = kLatency, .jitter = kLatency};
   for (const NodeId node : cluster_.get_storage_nodes()) {
     cluster_.get_device(node).conditions.file_latency = kLatency;

@@ -12,7 +12,7 @@ namespace quorate {
 // The simulated cluster behind TestWriters. Its time passes only while a call waits for it.
 class TestVolume {
  public:
-  TestVolume();
+  explicit TestVolume(const TransactionLimits& limits = {});
 
   // Returns once the writer is available.
   Engine& start_writer(Slot slot);
