@@ -27,3 +27,29 @@ its frame, and a read is a binary search of about 12 blocks. A healthy cluster w
 
 The price of the new T1: if every complete replica of a segment fails while the others have gaps, reads of that segment
 wait for a backfill or a copy. Before, commits would have stopped earlier instead.
+
+## Three later changes
+
+| Change | Why | Gain by itself |
+|---|---|---|
+| Entries for a silent peer become cold beyond 4 MiB | A wrong guess: that reading 256 MiB from memory was quick. A node does so before it votes | A zone returns, and another node dies 1 s later: the slowest commit took 1.4 s instead of 4.1 s. Peers use 460 MB instead of 650 |
+| A fetch carries only the requester's records | With 24 nodes, a lagging node received 185 MB more than its peer | Not measured by itself |
+| Busy pages are copied first | Versions above a gap cannot be collected, and each checkpoint rewrites a busy page's history | In simulation, under 500 stored revisions after 2,000 updates, instead of 2,000. A real run of 90 s showed nothing: the growth of its disk writes, first taken for this effect, remained, and matches the compaction of the copied pages |
+
+The first change at first applied to every silent peer. That would have broken the salvage from survivors with different
+logs, which must erase entries that are still in memory. It now needs a peer with the same groups, so it rarely applies
+with more than six nodes. With 12, the slowest commit in the same test took 2.0 s.
+
+## Results
+
+| Case | Before | After |
+|---|---|---|
+| A zone is down, and an empty node copies at 2 MB/s | Commits stop after 1,070 MB | 1,900 MB committed when the run ended, with 270 MB of log in memory |
+| A zone misses 330 MB, and another node dies 5 s after its return | Commits stop after 1,070 MB | The zone is complete by then |
+| A node misses 120 MB of log, with 1.27 GB of pages | 19 s; a peer reads 1,093 MB | 0.9 s; the peers read 144 MB |
+| A node pauses for 8 s in every 24 | No net progress in two minutes | Complete within 4 s of each pause |
+| A zone is away for 10 minutes at 3,000 commits/s, with 0.8 GB per node. Another node dies 2 s after its start | Not run | Longest gap between commits 148 ms. A peer's memory stayed at 284 to 360 MB. 903 MB missed, 1,075 MB read per node, complete after 12.6 s. All 1.97 million acknowledged commits were present |
+
+In the last run, eight processes saturated the four cores during the backfill, and the p99 rose to 3.2 s for 17 s.
+A backfill has one request in flight per log, but no rate limit, and does not yield to commits.
+A page copy still has one source and one request in flight.
