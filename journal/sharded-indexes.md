@@ -53,3 +53,5 @@ Each rule was switched off by itself. Six writers on one machine of 8 cores, zon
 | Only those of non-unique indexes | 6,646; 4,868 | 2.0; 2.1 | 6,099; 4,614 | Kept |
 | Dividing leaves into eighths | 10,034; 6,724 | 2.7; 3.2 | 11,713; 10,478 | Kept: it halves the errors, for three times the splits |
 | Counting a moved index entry as one row | 10,526; 8,157 | 1.4; 1.5 | 12,153; 11,763 | Removed |
+
+Updates across writers are the subject of [shard markers](shard-markers.md).

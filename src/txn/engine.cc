@@ -8,6 +8,7 @@ Engine::Engine(const Topology& topology, Slot slot, EngineOptions options, Event
               std::move(options.monitor)),
       services_(writer_, options.spill_page_count),
       maintainer_(services_, options.merge_delay),
+      shard_compactor_(services_, options.merge_delay),
       membership_controller_(services_, options.membership) {
   services_.limits = options.limits;
 }
@@ -16,6 +17,7 @@ void Engine::start() {
   const MonitorScope lock = writer_.acquire_lock();
   writer_.start();
   maintainer_.start();
+  shard_compactor_.start();
   membership_controller_.start();
 }
 

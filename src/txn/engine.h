@@ -1,6 +1,7 @@
 #pragma once
 
 #include "txn/membership_controller.h"
+#include "txn/shard_compactor.h"
 #include "txn/tree_maintainer.h"
 #include "writer/storage_monitor.h"
 
@@ -80,6 +81,7 @@ class Engine final : public TransactionManager, private Writer::Observer {
   TransactionServices services_;
   // Last, so that their fibers are unwound first.
   TreeMaintainer maintainer_;
+  ShardCompactor shard_compactor_;
   MembershipController membership_controller_;
 };
 

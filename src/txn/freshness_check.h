@@ -46,6 +46,8 @@ class FreshnessCheck {
   // moves there, so that later reads need no check. Requires can_move_view.
   Result<bool> confirm_leaves();
 
+  [[nodiscard]] TransactionServices& get_services() const { return services_; }
+
  private:
   enum class State : std::uint8_t { kRecording, kFresh, kLeavesChanged };
 

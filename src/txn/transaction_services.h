@@ -7,6 +7,7 @@
 #include "txn/merge_scheduler.h"
 #include "txn/pending_commits.h"
 #include "txn/row_watches.h"
+#include "txn/sharded_trees.h"
 #include "txn/spill_registry.h"
 #include "txn/sync_points.h"
 #include "txn/sync_policy.h"
@@ -50,6 +51,7 @@ struct TransactionServices {
   RedoHistory redo_history;
   RowWatchRegistry row_watches;
   MarkerNotices marker_notices;
+  ShardedTreeRegistry sharded_trees;
   // See LockGuards::make_unique_value.
   std::uint64_t guard_value_count = 0;
 };

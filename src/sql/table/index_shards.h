@@ -1,9 +1,8 @@
 #pragma once
 
-// In an index whose keys grow with time, every writer would insert into the same last leaf. The
-// keys of an index that is_sharded therefore start with the slot of the writer that inserted them,
-// and reads merge the shards. These functions take and return keys without that prefix, and work
-// on other indexes too.
+// In an index whose keys grow with time, every writer would insert into the same last leaf. An
+// index that is_sharded is therefore a sharded tree (see txn/sharded_trees.h), and reads merge its
+// shards. These functions take and return logical keys, and work on other indexes too.
 
 #include <memory>
 #include <optional>
@@ -25,11 +24,15 @@ Result<std::optional<std::string_view>> find_index_entry(StatementContext& conte
                                                          const IndexSchema& index,
                                                          std::string_view key);
 
-// Returns false if key exists in a unique or incomplete index.
+// Returns false if key exists in a unique index. Requires that it does not exist in any other.
 Result<bool> insert_index_entry(StatementContext& context, const IndexSchema& index,
                                 std::string_view key, std::string_view value);
 
-// Does nothing if key does not exist.
+// Requires that key exists. Unless the transaction is large, uses no recent leaf of another writer.
+Result<void> delete_index_entry(StatementContext& context, const IndexSchema& index,
+                                std::string_view key);
+
+// Like delete_index_entry, but erases the entry in any shard, as an index build needs.
 Result<void> erase_index_entry(StatementContext& context, const IndexSchema& index,
                                std::string_view key);
 

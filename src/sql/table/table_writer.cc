@@ -355,9 +355,9 @@ Result<void> TableWriter::remove_from_index(StatementContext& context, const Ind
     context.transaction->record_row_lock(index.tree, old_index_key_, RowLockKind::kUniqueErase);
   }
   if (!value) return {};
+  if (index.is_readable) return delete_index_entry(context, index, old_index_key_);
   // Until a unique index is complete, its entry may belong to a duplicate of this row.
-  if (!index.is_readable &&
-      !TRY(has_index_entry(context, *table_, index, old_index_key_, row_key))) {
+  if (!TRY(has_index_entry(context, *table_, index, old_index_key_, row_key))) {
     return {};
   }
   return erase_index_entry(context, index, old_index_key_);

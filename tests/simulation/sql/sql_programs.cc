@@ -82,6 +82,39 @@ Result<void> change_child(SqlClient& client, const SqlDataset& dataset) {
                    fmt::format(fmt::runtime(client.random.draw_element(kStatements)), code));
 }
 
+// --- A sharded index ---
+
+// Few rows and days, so that a key often returns while its markers remain.
+Result<void> change_events(SqlClient& client, const SqlDataset& dataset) {
+  constexpr std::array<std::string_view, 6> kStatements = {
+      "UPDATE events SET day = {1} WHERE id = {0}",
+      "UPDATE events SET day = (day + 1) % 3 WHERE id BETWEEN {0} AND {0} + 3",
+      "INSERT INTO events VALUES ({0}, {1}) ON CONFLICT (id) DO UPDATE SET day = {1}",
+      "INSERT INTO events SELECT n, {1} FROM generate_series({0}, {0} + 3) n ON CONFLICT DO "
+      "NOTHING",
+      "DELETE FROM events WHERE id = {0}",
+      "DELETE FROM events WHERE day = {1} AND id % 4 = {0} % 4"};
+  return client.run_transaction([&]() -> Result<void> {
+    const std::size_t id = client.random.draw_index(dataset.code_count);
+    for (std::size_t count = client.random.draw_size(1, 4); count > 0; --count) {
+      const bool is_undone = client.random.draw_bool(0.1);
+      const std::size_t day = client.random.draw_index(3);
+      if (is_undone) TRY(client.write("SAVEPOINT undone"));
+      TRY(client.write(
+          fmt::format(fmt::runtime(client.random.draw_element(kStatements)), id, day)));
+      if (is_undone) TRY(client.write("ROLLBACK TO undone"));
+    }
+    return {};
+  });
+}
+
+Result<void> compare_events(SqlClient& client, const SqlDataset& /*dataset*/) {
+  return expect_no_rows(
+      client,
+      "SELECT id, day FROM (SELECT id, day, 1 AS weight FROM events WHERE day BETWEEN 0 AND 2 "
+      "UNION ALL SELECT id, day, -1 FROM events) both_scans GROUP BY 1, 2 HAVING sum(weight) <> 0");
+}
+
 // --- Online schema changes ---
 
 Result<void> run_item_statement(SqlClient& client, const SqlDataset& dataset,
@@ -268,6 +301,9 @@ Result<void> create_sql_dataset(SqlClient& client, const SqlDataset& dataset) {
            "CREATE INDEX ON children (parent_code)",
            "CREATE TABLE notes (child_path text REFERENCES children ON DELETE CASCADE "
            "INITIALLY DEFERRED, id bigint GENERATED ALWAYS AS IDENTITY, {0})",
+           "CREATE TABLE events (id int PRIMARY KEY, day int, label text DEFAULT repeat('x', {3}))",
+           "CREATE INDEX ON events (day, label) WITH (shard_by_writer = on)",
+           "INSERT INTO events SELECT n, n % 3 FROM generate_series(0, {2}) n",
            "CREATE TABLE categories (id int PRIMARY KEY, {0})",
            "INSERT INTO categories SELECT generate_series(0, {2} - 1)",
            "CREATE TABLE items (id int PRIMARY KEY, version int, code bigint, amount int, "
@@ -291,6 +327,8 @@ SqlWorkload get_sql_workload() {
       SqlProgram{"transfer_amount", transfer_amount, 3, "23514"},
       SqlProgram{"change_parent", change_parent, 3, "23505"},
       SqlProgram{"change_child", change_child, 4},
+      SqlProgram{"change_events", change_events, 5},
+      SqlProgram{"compare_events", compare_events, 1},
       SqlProgram{"change_items", change_items, 5, "23503 23505 23514"},
       SqlProgram{"add_violation", add_violation, 1, "23502 23503 23505 23514"},
       SqlProgram{"add_constraint", add_constraint, 1, "23503 23505 23514"},

@@ -8,7 +8,7 @@
 namespace quorate {
 
 // Forwards to a transaction of the Engine through a BlockingCaller, and lists what it changes.
-class BlockingTransaction final : public Transaction {
+class BlockingTransaction final : public Transaction, public TransactionWrapper {
  public:
   struct Change {
     enum class Kind : std::uint8_t { kWrite, kLock, kDrop };
@@ -175,7 +175,10 @@ class BlockingTransaction final : public Transaction {
 
   [[nodiscard]] std::vector<Change> take_changes() { return std::move(changes_); }
   [[nodiscard]] std::unique_ptr<Transaction> release_target() { return std::move(owned_target_); }
-  [[nodiscard]] Transaction& get_target() { return target_; }
+  [[nodiscard]] Transaction& get_target() override { return target_; }
+  Result<bool> call_with_target(absl::FunctionRef<Result<bool>(Transaction&)> function) override {
+    return caller_.run_call([&] { return function(target_); });
+  }
 
  private:
   class BlockingCursor final : public Cursor {

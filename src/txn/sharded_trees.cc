@@ -1,0 +1,125 @@
+#include "txn/sharded_trees.h"
+
+#include "btree/search.h"
+#include "btree/tree_cursor.h"
+#include "txn/row_transaction.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t kMinBulkWriteCount = 512;
+constexpr int kSuspendedPassCount = 10;
+
+PageTransaction& get_page_transaction(Transaction& transaction) {
+  if (auto* const pages = dynamic_cast<PageTransaction*>(&transaction)) return *pages;
+  if (auto* const rows = dynamic_cast<RowTransaction*>(&transaction)) return rows->get_pages();
+  return get_page_transaction(dynamic_cast<TransactionWrapper&>(transaction).get_target());
+}
+
+Result<bool> read_snapshot(Transaction& transaction,
+                           absl::FunctionRef<Result<bool>(ReadView&)> read_view) {
+  const auto read_target = [&](Transaction& target) {
+    return read_view(get_page_transaction(target).get_view());
+  };
+  auto* const wrapper = dynamic_cast<TransactionWrapper*>(&transaction);
+  return wrapper != nullptr ? wrapper->call_with_target(read_target) : read_target(transaction);
+}
+
+}  // namespace
+
+std::string make_shard_key(Shard shard, std::string_view key) {
+  return std::string(1, static_cast<char>(shard)).append(key);
+}
+
+KeyRange make_shard_range(Shard shard, const KeyRange& range) {
+  return {.begin = make_shard_key(shard, range.begin),
+          .end = range.end ? make_shard_key(shard, *range.end) : make_shard_key(shard + 1, "")};
+}
+
+KeyRange make_marker_range() {
+  return {.begin = make_shard_key(kFirstMarkerShard, "")};
+}
+
+Result<std::size_t> count_stored_keys(TreeReader& reader, TreeId tree, std::string_view key,
+                                      Shard first_shard) {
+  std::size_t count = 0;
+  for (Shard shard = first_shard; shard < kShardCount;) {
+    TreeCursor cursor(reader, tree, {.begin = make_shard_key(shard, key)}, ScanDirection::kForward);
+    for (;; ++count) {
+      if (!TRY(cursor.advance([](const PageHandle&) {}))) return count;
+      if (get_shard(cursor.get_key()) != shard || get_logical_key(cursor.get_key()) != key) break;
+    }
+    // Skips the empty shards.
+    shard = std::max<Shard>(shard + 1, get_shard(cursor.get_key()));
+  }
+  return count;
+}
+
+void ShardedTreeRegistry::add_tree(TreeId tree) {
+  const MutexLock lock(mutex_);
+  suspended_pass_counts_.try_emplace(tree);
+}
+
+void ShardedTreeRegistry::remove_tree(TreeId tree) {
+  const MutexLock lock(mutex_);
+  suspended_pass_counts_.erase(tree);
+}
+
+bool ShardedTreeRegistry::has_tree(TreeId tree) const {
+  const MutexLock lock(mutex_);
+  return suspended_pass_counts_.contains(tree);
+}
+
+void ShardedTreeRegistry::suspend_markers(TreeId tree) {
+  const MutexLock lock(mutex_);
+  suspended_pass_counts_[tree] = kSuspendedPassCount;
+}
+
+bool ShardedTreeRegistry::are_markers_suspended(TreeId tree) const {
+  const MutexLock lock(mutex_);
+  const auto entry = suspended_pass_counts_.find(tree);
+  return entry != suspended_pass_counts_.end() && entry->second > 0;
+}
+
+std::vector<TreeId> ShardedTreeRegistry::begin_pass() {
+  const MutexLock lock(mutex_);
+  std::vector<TreeId> trees;
+  trees.reserve(suspended_pass_counts_.size());
+  for (auto& [tree, pass_count] : suspended_pass_counts_) {
+    trees.push_back(tree);
+    if (pass_count > 0) --pass_count;
+  }
+  return trees;
+}
+
+ShardedTreeRegistry& get_sharded_trees(Transaction& transaction) {
+  return get_page_transaction(transaction).get_freshness().get_services().sharded_trees;
+}
+
+bool is_bulk_transaction(Transaction& transaction) {
+  if (const auto write_count = transaction.get_write_count()) {
+    return *write_count >= kMinBulkWriteCount;
+  }
+  return get_page_transaction(transaction).is_long();
+}
+
+Result<bool> has_snapshot_entry(Transaction& transaction, TreeId tree,
+                                std::string_view stored_key) {
+  if (get_page_transaction(transaction).has_allocated(tree)) return false;
+  return read_snapshot(transaction, [&](ReadView& view) -> Result<bool> {
+    const ReadView::PointRead point_read(
+        view, transaction.get_write_count() ? std::optional(stored_key) : std::nullopt);
+    return TRY(find_position(view, tree, stored_key)).has_key(stored_key);
+  });
+}
+
+Result<bool> has_snapshot_marker(Transaction& transaction, TreeId tree, std::string_view key) {
+  if (get_page_transaction(transaction).has_allocated(tree)) return false;
+  return read_snapshot(transaction, [&](ReadView& view) -> Result<bool> {
+    // No commit writes this key, so the search waits for none that is pending.
+    const ReadView::PointRead point_read(view, "");
+    return TRY(count_stored_keys(view, tree, key, kFirstMarkerShard)) > 0;
+  });
+}
+
+}  // namespace quorate
