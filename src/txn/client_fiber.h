@@ -7,11 +7,18 @@
 
 namespace quorate {
 
+class ReadView;
+
 // The fiber on which one runner's transactions execute: how it waits, yields and is interrupted.
 // The functions that take a WaitList or an Attempt require the writer's lock.
 class ClientFiber {
  public:
   explicit ClientFiber(Writer& writer) : writer_(writer) {}
+
+  // The view whose execution the runner repeats if it needs a restart. Null outside a one-shot
+  // body.
+  void set_restartable_view(const ReadView* view) { restartable_view_ = view; }
+  [[nodiscard]] const ReadView* get_restartable_view() const { return restartable_view_; }
 
   void set_interrupt(std::optional<Error> error);
 
@@ -90,6 +97,7 @@ class ClientFiber {
   bool yield_if_slice_ended();
 
   Writer& writer_;
+  const ReadView* restartable_view_ = nullptr;
   WaiterRef waiter_ = std::make_shared<Waiter>();
   std::optional<Error> interrupt_;
   // Set by the first kAdminShutdown, and kept by later interrupts.

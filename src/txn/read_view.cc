@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "btree/search.h"
+#include "txn/conflict_error.h"
 
 namespace quorate {
 namespace {
@@ -60,7 +61,9 @@ Result<void> ReadView::check_for_changes() {
 
 Failure ReadView::request_restart() {
   needs_restart_ = true;
-  return make_error(ErrorCode::kSerializationFailure, "the transaction must be re-executed");
+  constexpr std::string_view kCause = "a change that requires the transaction to start over";
+  return fiber_.get_restartable_view() == this ? make_restart_error(kCause)
+                                               : make_conflict_error(kCause);
 }
 
 // Returns the newest version of page if the view had it at its start.

@@ -163,7 +163,10 @@ Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& optio
       services_, fiber_, options,
       retry_state.kind == TurnKind::kShared ? Visibility::kUndecidedLeaves : Visibility::kCommitted,
       std::move(snapshot));
+  const ReadView* const outer_view = fiber_.get_restartable_view();
+  fiber_.set_restartable_view(&transaction->get_view());
   Result<void> result = execute_body(body, *transaction, retry_state);
+  fiber_.set_restartable_view(outer_view);
   if (result && transaction->is_plain_read() && !retry_state.ticket) return Outcome();
   // An ordinary execution prepares its attempt before it takes the lock.
   if (!result || !transaction->has_pages() || !transaction->can_prepare_without_lock() ||

@@ -250,7 +250,7 @@ Result<void> TransactionController::handle_new_lock() {
   if (context_.is_one_shot() && has_snapshot() &&
       state_.lock_restart_count < kMaxLockRestartCount) {
     ++state_.lock_restart_count;
-    return make_conflict_error("the commits of the previous holder of a lock");
+    return make_restart_error("the commits of the previous holder of a lock");
   }
   execution.has_new_lock = false;
   if (!has_snapshot()) return {};
@@ -317,13 +317,12 @@ Result<void> TransactionController::run_one_shot(absl::FunctionRef<Result<void>(
   state_.release_count_at_start = context_.shared.outcomes.get_release_count();
   TransactionOptions options = get_options();
   options.continues_transaction = kind == ExecutionKind::kReplay;
+  // The runner handles its own restarts, and returns those of handle_new_lock.
   const auto run_body = [&] {
     Result<void> result;
-    std::uint8_t restart_count = 0;
     do {
-      restart_count = state_.lock_restart_count;
       result = context_.runner->run_one_shot(options, execute_body);
-    } while (!result && state_.lock_restart_count > restart_count && state_.execution.has_new_lock);
+    } while (!result && result.error()->code == kRestartRequested);
     return result;
   };
   Result<void> result = run_body();
