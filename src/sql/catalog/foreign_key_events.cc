@@ -109,6 +109,13 @@ std::size_t ForeignKeyEvents::get_event_count() const {
   return storage_ ? storage_->rows.get_row_count() : 0;
 }
 
+void ForeignKeyEvents::swap_events(ForeignKeyEvents& other) {
+  std::swap(storage_, other.storage_);
+  std::swap(updater_, other.updater_);
+  std::swap(group_updater_, other.group_updater_);
+  std::swap(group_, other.group_);
+}
+
 void ForeignKeyEvents::clear() {
   storage_.reset();
 }

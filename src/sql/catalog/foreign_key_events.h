@@ -56,6 +56,7 @@ class ForeignKeyEvents {
   Result<bool> has_later_check(const StatementContext& context, std::size_t index);
   [[nodiscard]] std::size_t get_event_count() const;
   void clear();
+  void swap_events(ForeignKeyEvents& other);
 
  private:
   struct Storage;

@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "sql/catalog/catalog.h"
-#include "sql/catalog/foreign_key_events.h"
 #include "sql/catalog/row_lock.h"
+#include "sql/catalog/statement_frame.h"
 #include "sql/catalog/table_freezes.h"
 #include "sql/catalog/used_trees.h"
 #include "sql/catalog/written_rows.h"
@@ -22,12 +22,6 @@ namespace quorate {
 
 // Distinct from every other in the volume. Consecutive ones of a session are adjacent in key order.
 using UniqueId = std::array<char, 13>;
-
-// A row that FOR UPDATE or FOR SHARE has read.
-struct LockedRow {
-  TreeId tree = TreeId::kNone;
-  std::string key;
-};
 
 enum class MemoryUse : std::uint8_t { kQuery, kSchemaChange };
 
@@ -107,16 +101,11 @@ class StatementContext {
   // 32,768 pages that a retry can reserve.
   std::size_t max_locked_leaf_count = 8192;
 
-  // Table reads use at least this mode.
-  ReadMode minimum_read_mode = ReadMode::kSnapshot;
-  // Filled by TableWriter and drained by the session.
+  StatementFrame outermost_statement;
+  // The innermost running statement.
+  StatementFrame* statement = &outermost_statement;
+  // Those of that statement. Filled by TableWriter, and drained at its end.
   ForeignKeyEvents foreign_key_events;
-  // Unless null, receives each row that a query locks.
-  std::vector<LockedRow>* locked_rows = nullptr;
-  // Set while the session drains them.
-  bool is_enforcing_foreign_keys = false;
-  // Set while a cursor computes rows that have not been fetched, and so may have no side effect.
-  bool is_reading_ahead = false;
   bool has_sequence_values = false;
   // See StoredSqlScope.
   bool is_binding_stored_sql = false;

@@ -8,7 +8,7 @@
 namespace quorate {
 
 void ReplayLog::stop_recording() {
-  is_recording_ = false;
+  if (!std::exchange(is_recording_, false)) return;
   entries_.clear();
   relation_ids_.clear();
   total_bytes_ = 0;

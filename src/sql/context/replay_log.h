@@ -43,6 +43,9 @@ class ReplayLog {
 
   void start_recording() { is_recording_ = true; }
 
+  // Keeps the entries from now on, whatever a statement that is nested in one of them does.
+  void begin_replay() { is_recording_ = false; }
+
   // Discards the log. Also called when the transaction does something that cannot be replayed.
   void stop_recording();
 

@@ -12,6 +12,7 @@
 #include "sql/catalog/statement_context.h"
 #include "sql/context/cursor_description.h"
 #include "sql/context/name_resolver.h"
+#include "sql/context/nested_executor.h"
 #include "sql/context/result_sink.h"
 #include "sql/context/sequence_cache.h"
 #include "sql/context/session_locks.h"
@@ -141,6 +142,7 @@ class SessionContext final : public StatementContext {
   // See SessionOptions.
   const std::function<void(const Error&)> close_connection;
   std::function<std::vector<CursorDescription>()> list_cursors;
+  NestedExecutor* nested = nullptr;
 
  private:
   [[nodiscard]] SearchPath resolve_search_path() const;

@@ -157,7 +157,7 @@ class LockOperator final : public Operator {
       }
       if (locked.lock.locks_keys)
         TRY(lock_referenced_keys(*get_frame().context, *locked.table, key.get_string()));
-      if (std::vector<LockedRow>* rows = get_frame().context->locked_rows) {
+      if (std::vector<LockedRow>* rows = get_frame().context->statement->locked_rows) {
         rows->push_back({locked.table->get_clustered_index().tree, std::string(key.get_string())});
       }
     }

@@ -173,8 +173,8 @@ Result<std::size_t> handle_event_group(SessionContext& context, std::size_t firs
 
 // Makes reads validated until the result is destroyed.
 auto validate_reads(SessionContext& context) {
-  context.minimum_read_mode = ReadMode::kValidated;
-  return absl::Cleanup([&context] { context.minimum_read_mode = ReadMode::kSnapshot; });
+  context.statement->minimum_read_mode = ReadMode::kValidated;
+  return absl::Cleanup([&context] { context.statement->minimum_read_mode = ReadMode::kSnapshot; });
 }
 
 std::optional<ForeignKeyReference> find_constraint(const Catalog& catalog,
@@ -282,9 +282,9 @@ bool names_changed_table(const SessionContext& context, std::span<const ast::Qua
 Result<void> enforce_foreign_keys(SessionContext& context) {
   if (context.foreign_key_events.get_event_count() == 0) return {};
   const auto restore_mode = validate_reads(context);
-  context.is_enforcing_foreign_keys = true;
+  context.statement->is_enforcing_foreign_keys = true;
   const absl::Cleanup end_enforcement = [&] {
-    context.is_enforcing_foreign_keys = false;
+    context.statement->is_enforcing_foreign_keys = false;
     context.foreign_key_events.clear();
   };
   // Actions and checks run in the order of their events, as PostgreSQL's triggers do. An action

@@ -86,11 +86,6 @@ std::uint64_t compute_fingerprint(const Plan& plan) {
   return fingerprint;
 }
 
-template <typename... Bodies>
-bool is_any_utility(const ParsedStatement& statement) {
-  return ((statement.find_utility<Bodies>() != nullptr) || ...);
-}
-
 Result<std::shared_ptr<ParsedStatement>> parse_statement(
     std::string_view sql, std::span<const std::uint32_t> parameter_type_oids) {
   std::vector<ast::Statement> statements = TRY(parse_statements(sql));
@@ -178,7 +173,7 @@ bool ParsedStatement::is_replayable() const {
   }
   return has_plan() || is_any_utility<ast::BeginTransaction, ast::EndTransaction, ast::SetSettings,
                                       ast::ShowSetting, ast::Prepare, ast::Execute, ast::Deallocate,
-                                      ast::Fetch, ast::CloseCursor, ast::NoOperation>(*this);
+                                      ast::Fetch, ast::CloseCursor, ast::NoOperation>();
 }
 
 bool ParsedStatement::has_plan() const {

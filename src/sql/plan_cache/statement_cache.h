@@ -95,6 +95,11 @@ class ParsedStatement {
     return utility == nullptr ? nullptr : std::get_if<Body>(&utility->body);
   }
 
+  template <typename... Bodies>
+  [[nodiscard]] bool is_any_utility() const {
+    return ((find_utility<Bodies>() != nullptr) || ...);
+  }
+
   // Returns whether a transaction can be replayed after this statement has succeeded.
   [[nodiscard]] bool is_replayable() const;
 

@@ -48,6 +48,22 @@ bool is_query_error(ErrorCode code) {
 
 }  // namespace
 
+auto RowStream::enter_plan(const Plan& plan) {
+  StatementFrame& frame = *context_->statement;
+  TableAccess access = plan.is_modifying ? TableAccess::kNone : TableAccess::kRead;
+  if (plan.is_writing && plan.accesses.empty() && !context_->is_reading_portal &&
+      !frame.is_reading_ahead) {
+    access = TableAccess::kFull;
+  }
+  is_computing_ = true;
+  return absl::Cleanup([this, &frame, old_access = std::exchange(frame.nested_access, access),
+                        was_running = std::exchange(frame.is_running_plan, true)] {
+    frame.nested_access = old_access;
+    frame.is_running_plan = was_running;
+    is_computing_ = false;
+  });
+}
+
 Result<void> RowStream::open(SessionContext& context, std::shared_ptr<CachedPlan> plan,
                              std::span<const Value> parameters,
                              std::shared_ptr<ResultDigest> digest) {
@@ -57,6 +73,7 @@ Result<void> RowStream::open(SessionContext& context, std::shared_ptr<CachedPlan
   context_ = &context;
   const Settings::Snapshot settings =
       digest ? context.settings.get_snapshot() : Settings::Snapshot();
+  const auto leave_plan = enter_plan(query);
   TRY(execution->open(context, parameters));
   if (query.is_modifying) TRY(enforce_foreign_keys(context));
   if (query.command != QueryCommand::kSelect) changed_row_count_ = execution->get_row_count();
@@ -121,13 +138,13 @@ void RowStream::suspend_execution() {
 }
 
 Result<void> RowStream::buffer_remaining_rows() {
-  if (!execution_) return {};
+  if (!execution_ || is_computing_) return {};
   if (const Plan& plan = execution_->get_plan(); is_computed_by_fetch(plan)) {
     if (!setting_dependencies_) setting_dependencies_ = std::make_unique<SettingDependencies>();
     setting_dependencies_->add_reads(list_setting_reads(plan), context_->settings);
-    context_->is_reading_ahead = true;
+    context_->statement->is_reading_ahead = true;
   }
-  const absl::Cleanup allow_side_effects = [&] { context_->is_reading_ahead = false; };
+  const absl::Cleanup allow_side_effects = [&] { context_->statement->is_reading_ahead = false; };
   return fill_buffer();
 }
 
@@ -137,8 +154,8 @@ Result<void> RowStream::fill_buffer() {
   const std::vector<const TableSchema*> tables = list_scanned_tables(execution.get_plan());
   locking_write_count_ = context_->written_rows.get_write_count();
   std::vector<LockedRow> locked_rows;
-  context_->locked_rows = &locked_rows;
-  const absl::Cleanup stop_collecting = [&] { context_->locked_rows = nullptr; };
+  context_->statement->locked_rows = &locked_rows;
+  const absl::Cleanup stop_collecting = [&] { context_->statement->locked_rows = nullptr; };
   Result<bool> has_row;
   while ((has_row = advance_execution(execution)) == true) {
     TRY(add_row(*context_, execution->get_row()));
@@ -211,6 +228,7 @@ Result<void> RowStream::count_buffered_bytes(std::size_t byte_count) {
 }
 
 Result<bool> RowStream::advance_execution(const ExecutionLease& execution) {
+  const auto leave_plan = enter_plan(execution.get_plan());
   if (!digest_) return execution->advance();
   const Settings::Snapshot settings = context_->settings.get_snapshot();
   const bool has_row = TRY(execution->advance());

@@ -41,8 +41,9 @@ class RowStream {
   // with side effects.
   Result<void> hold_remaining_rows();
 
-  // Returns whether the stream depends on the transaction.
-  [[nodiscard]] bool is_running() const { return execution_.has_value(); }
+  // Returns whether the stream depends on the transaction. For a statement that is nested in the
+  // query it does not, because TableAccess then prevents interference.
+  [[nodiscard]] bool is_running() const { return execution_ && !is_computing_; }
 
   // Returns the number of rows that an INSERT, UPDATE or DELETE has changed.
   [[nodiscard]] std::uint64_t get_changed_row_count() const { return changed_row_count_; }
@@ -74,6 +75,8 @@ class RowStream {
     std::size_t total_bytes = 0;
   };
 
+  // Marks the plan as running until the result is destroyed.
+  auto enter_plan(const Plan& plan);
   Result<void> check_settings();
   Result<void> fill_buffer();
   Result<void> check_for_interrupt();
@@ -87,6 +90,7 @@ class RowStream {
 
   SessionContext* context_ = nullptr;
   std::optional<ExecutionLease> execution_;
+  bool is_computing_ = false;
   std::uint64_t changed_row_count_ = 0;
 
   std::size_t next_row_index_ = 0;

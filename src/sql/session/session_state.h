@@ -1,7 +1,7 @@
 #pragma once
 
 #include "sql/session/activity_tracker.h"
-#include "sql/session/statement_executor.h"
+#include "sql/session/nested_statements.h"
 #include "sql/session/statement_timer.h"
 
 namespace quorate {
@@ -18,6 +18,7 @@ struct SessionState {
               }),
         activity(context, options, std::bind_front(&SessionState::handle_signal, this)) {
     context.list_cursors = [this] { return portals.list_cursors(); };
+    context.nested = &nested;
   }
 
   // Makes the current batch, if there is one, fail with error.
@@ -35,6 +36,7 @@ struct SessionState {
   UndoLog undo_log{{context, statements, portals}};
   TransactionController transactions{context, portals, undo_log};
   StatementExecutor executor{context, transactions, statements, portals};
+  NestedStatementExecutor nested{context, undo_log, transactions, executor};
   StatementTimer timer;
   bool is_executing = false;
   bool is_interrupted = false;

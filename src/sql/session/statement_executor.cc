@@ -289,7 +289,9 @@ Result<CommandTag> StatementExecutor::start_query(
   portal.columns = get_result_columns(cached_plan->plan);
   ReplayLog& replay_log = context_.transaction_state.replay_log;
   TRY(portal.rows.open(context_, cached_plan, parameters,
-                       replay_log.record_query(context_, statement, plan, parameters)));
+                       context_.statement->is_running_plan
+                           ? nullptr
+                           : replay_log.record_query(context_, statement, plan, parameters)));
   // A client that is told that nothing matched may never send the commit that would confirm it.
   if (plan.command != QueryCommand::kSelect && portal.rows.get_changed_row_count() == 0) {
     TRY(context_.transaction->confirm_statement());

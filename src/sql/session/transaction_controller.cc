@@ -554,6 +554,7 @@ Result<void> TransactionController::commit_interactive() {
 Result<void> TransactionController::replay_transaction(Error conflict) {
   const std::shared_ptr<const Catalog> catalog = state_.execution.snapshot_catalog;
   const bool has_id = state_.id.has_value();
+  state_.replay_log.begin_replay();
   // A refusal must end the one-shot transaction, which kSerializationFailure would not.
   constexpr ErrorCode kRefused = ErrorCode::kTransactionRollback;
   Result<void> result = run_one_shot(

@@ -45,7 +45,7 @@ bool is_key_affected(const TableSchema& table, std::span<const std::uint16_t> co
 }
 
 bool can_lose_parent(const StatementContext& context, const ChildWrite& write) {
-  return write.can_lose_parent || context.is_enforcing_foreign_keys;
+  return write.can_lose_parent || context.statement->is_enforcing_foreign_keys;
 }
 
 // Returns nullopt if write needs no check of foreign_key.

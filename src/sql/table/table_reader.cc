@@ -103,7 +103,7 @@ void TableReader::open(StatementContext& context, const IndexRange& range, ScanD
   context_ = &context;
   context.used_trees.record_read(*table_, *index_,
                                  range.prefix.empty() && !range.lower && !range.upper);
-  mode_ = mode < ReadMode::kSnapshot ? mode : std::max(mode, context.minimum_read_mode);
+  mode_ = mode < ReadMode::kSnapshot ? mode : std::max(mode, context.statement->minimum_read_mode);
   // Locking a row means reading its own leaf, even if the index has every needed column.
   is_index_only_ = covering_index_ && mode_ == ReadMode::kSnapshot;
   if (compares_with_null(range)) return;
@@ -159,7 +159,7 @@ void TableReader::close() {
 
 ReadMode TableReader::get_index_mode() const {
   const bool locks_rows_only = mode_ == ReadMode::kExclusive && !index_->is_clustered();
-  return locks_rows_only ? context_->minimum_read_mode : mode_;
+  return locks_rows_only ? context_->statement->minimum_read_mode : mode_;
 }
 
 Result<bool> TableReader::look_up_row() {
