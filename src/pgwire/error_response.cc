@@ -10,7 +10,8 @@
 namespace quorate::pgwire {
 namespace {
 
-constexpr std::array<std::string_view, 4> kSeverityNames = {"NOTICE", "WARNING", "ERROR", "FATAL"};
+constexpr std::array<std::string_view, 7> kSeverityNames = {"DEBUG",   "LOG",   "INFO", "NOTICE",
+                                                            "WARNING", "ERROR", "FATAL"};
 
 void append_field(char code, std::string_view value, std::string& output) {
   if (value.empty()) return;

@@ -7,7 +7,7 @@
 
 namespace quorate::pgwire {
 
-enum class Severity : std::uint8_t { kNotice, kWarning, kError, kFatal };
+enum class Severity : std::uint8_t { kDebug, kLog, kInfo, kNotice, kWarning, kError, kFatal };
 
 // Adds an ErrorResponse, or a NoticeResponse if severity is below kError.
 void add_report(MessageWriter& writer, Severity severity, const ErrorFields& report);

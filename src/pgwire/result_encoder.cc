@@ -88,8 +88,8 @@ void ResultEncoder::add_command_complete(std::string_view tag,
 }
 
 void ResultEncoder::add_notice(NoticeSeverity severity, const ErrorFields& notice) {
-  add_report(writer_, severity == NoticeSeverity::kNotice ? Severity::kNotice : Severity::kWarning,
-             notice);
+  static_assert(static_cast<Severity>(NoticeSeverity::kWarning) == Severity::kWarning);
+  add_report(writer_, static_cast<Severity>(severity), notice);
 }
 
 Result<void> ResultEncoder::append_value(const Value& value, TypeId type, ValueFormat format,

@@ -16,6 +16,7 @@
 #include "tests/simulation/simulation.h"
 #include "tests/simulation/sql/lock_programs.h"
 #include "tests/simulation/sql/mixed_programs.h"
+#include "tests/simulation/sql/plpgsql_programs.h"
 #include "tests/simulation/sql/sql_run.h"
 
 namespace quorate::simulation {
@@ -37,7 +38,8 @@ struct Arguments {
   [[nodiscard]] Result<RunSummary> run_workload(std::uint64_t seed) const {
     if (runs_mixed) return run_sql_seed(seed, prints_trace, get_mixed_workload());
     if (!runs_sql && !runs_locks) return run_seed(seed, prints_trace);
-    return run_sql_seed(seed, prints_trace, runs_locks ? get_lock_workload() : get_sql_workload());
+    return run_sql_seed(seed, prints_trace,
+                        runs_locks ? get_lock_workload() : get_plpgsql_workload());
   }
 };
 

@@ -7,6 +7,7 @@
 #include "sql/binder/bind_function.h"
 #include "sql/binder/bind_record.h"
 #include "sql/binder/bind_subquery.h"
+#include "sql/binder/bind_variable.h"
 #include "sql/binder/binder.h"
 #include "sql/binder/coercion.h"
 #include "sql/binder/column_tracing.h"
@@ -74,6 +75,7 @@ class ExpressionBinder {
   }
 
   Result<Expression> operator()(const ast::ColumnReference& reference) const {
+    if (auto variable = TRY(bind_variable(clause_, reference))) return std::move(*variable);
     if (const ScopeTable* table = find_whole_row(clause_.scope, reference)) {
       if (!table->is_scalar) return bind_whole_row(clause_, *table);
     }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "sql/catalog/foreign_key_events.h"
+#include "sql/catalog/named_parameters.h"
 #include "txn/transaction.h"
 
 namespace quorate {
@@ -35,6 +36,8 @@ struct StatementFrame {
   bool is_enforcing_foreign_keys = false;
   // Unless null, receives each row that a query locks.
   std::vector<LockedRow>* locked_rows = nullptr;
+  // Null unless the statement can name the variables of its caller.
+  const NamedParameters* named_parameters = nullptr;
   // What this statement permits at the moment, and what the enclosing ones do.
   TableAccess nested_access = TableAccess::kNone;
   TableAccess access_limit = TableAccess::kFull;

@@ -19,6 +19,8 @@ struct NestedStatement {
   // Keeps its plan between executions.
   std::shared_ptr<ParsedStatement> parsed;
   std::span<const Value> parameters;
+  // May be null. Must be equal in every execution of parsed.
+  const NamedParameters* names = nullptr;
 };
 
 struct NestedResult {
@@ -26,6 +28,8 @@ struct NestedResult {
   std::shared_ptr<const std::vector<ResultColumn>> columns;
   // The number of changed rows, or else of consumed ones.
   std::uint64_t row_count = 0;
+  // See ParsedStatement::is_query.
+  bool is_query = false;
 };
 
 // Runs statements in the middle of another one, such as those of a function.
@@ -47,6 +51,9 @@ class NestedExecutor {
   // failures of the cluster are returned as failures.
   virtual Result<std::optional<Error>> run_subtransaction(
       absl::FunctionRef<Result<void>()> body) = 0;
+
+  // Lets other connections run, and fails after a cancellation. Call in each iteration of a loop.
+  virtual Result<void> check_for_interrupt() = 0;
 };
 
 }  // namespace quorate

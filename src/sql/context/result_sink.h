@@ -26,7 +26,7 @@ enum class Acknowledgement : std::uint8_t {
   kPortalSuspended,
 };
 
-enum class NoticeSeverity : std::uint8_t { kNotice, kWarning };
+enum class NoticeSeverity : std::uint8_t { kDebug, kLog, kInfo, kNotice, kWarning };
 
 // Receives the responses of one session, in order.
 class ResultSink {

@@ -12,6 +12,22 @@ namespace {
 constexpr std::uint64_t kIdBlockSize = std::uint64_t{1} << 24U;
 constexpr std::int64_t kMaxUntrackedPollMicroseconds = 500'000;
 
+bool shows_notice(const SettingValues& values, NoticeSeverity severity) {
+  switch (severity) {
+    case NoticeSeverity::kDebug:
+      return values.shows_debug_messages;
+    case NoticeSeverity::kLog:
+      return values.shows_log_messages;
+    case NoticeSeverity::kNotice:
+      return values.shows_notices;
+    case NoticeSeverity::kWarning:
+      return values.shows_warnings;
+    case NoticeSeverity::kInfo:
+      break;
+  }
+  return true;
+}
+
 }  // namespace
 
 SessionContext::SessionContext(SharedState& shared_state, ResultSink& result_sink,
@@ -124,10 +140,7 @@ std::int64_t SessionContext::read_clock() const {
 }
 
 void SessionContext::add_notice(NoticeSeverity severity, const ErrorFields& notice) {
-  const SettingValues& values = settings.get_values();
-  if (severity == NoticeSeverity::kNotice ? values.shows_notices : values.shows_warnings) {
-    sink.add_notice(severity, notice);
-  }
+  if (shows_notice(settings.get_values(), severity)) sink.add_notice(severity, notice);
 }
 
 void SessionContext::add_warning(ErrorCode code, std::string message) {

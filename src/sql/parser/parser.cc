@@ -40,6 +40,21 @@ Result<ast::Explain> convert_explain(const ExplainStmt& statement) {
   return explain;
 }
 
+Result<ast::DoBlock> convert_do_block(const DoStmt& statement) {
+  std::optional<std::string> body;
+  std::optional<std::string> language;
+  for (const DefElem* option : get_elements<DefElem>(statement.args)) {
+    std::optional<std::string>& value = std::string_view(option->defname) == "as" ? body : language;
+    if (value) return make_syntax_error("conflicting or redundant options", option->location);
+    value = get_string(option->arg);
+  }
+  if (!body) return make_syntax_error("no inline code specified");
+  if (language && language != "plpgsql") {
+    return make_unsupported_error(fmt::format(R"(language "{}")", *language));
+  }
+  return ast::DoBlock{std::move(*body)};
+}
+
 Result<ast::Statement> convert_statement(const RawStmt& raw, std::string_view text) {
   ast::Statement statement;
   statement.offset = raw.stmt_location;
@@ -55,6 +70,9 @@ Result<ast::Statement> convert_statement(const RawStmt& raw, std::string_view te
       break;
     case T_ExplainStmt:
       statement.body = TRY(convert_explain(cast_node<ExplainStmt>(raw.stmt)));
+      break;
+    case T_DoStmt:
+      statement.body = ast::UtilityStatement{TRY(convert_do_block(cast_node<DoStmt>(raw.stmt)))};
       break;
     case T_CopyStmt:
       statement.body = TRY(convert_copy(cast_node<CopyStmt>(raw.stmt)));

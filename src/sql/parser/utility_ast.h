@@ -117,10 +117,15 @@ struct SetConstraints {
   bool is_deferred = false;
 };
 
+struct DoBlock {
+  // In PL/pgSQL.
+  std::string body;
+};
+
 struct UtilityStatement {
   std::variant<DdlStatement, BeginTransaction, EndTransaction, SavepointCommand, SetSettings,
                ShowSetting, Prepare, Execute, Deallocate, Discard, DeclareCursor, Fetch,
-               CloseCursor, SetConstraints, NoOperation, SetInitialSetting>
+               CloseCursor, SetConstraints, NoOperation, SetInitialSetting, DoBlock>
       body;
 };
 

@@ -58,9 +58,7 @@ void add_settings_of_type(TypeId type, bool converts_text, SettingReads& reads) 
   const TypeId scalar_type = get_scalar_type(type);
   const TypeInfo& info = get_type_info(scalar_type);
   // A record can have a field of any type.
-  constexpr std::array kSimpleCategories = {kBoolean, kDatetime, kEnum, kNumeric,
-                                            kString,  kTimespan, kUser};
-  const bool may_be_record = std::ranges::count(kSimpleCategories, info.category) == 0;
+  const bool may_be_record = info.category == kComposite || info.category == kPseudo;
   if (may_be_record || info.category == kDatetime) reads.names.insert("TimeZone");
   if (!converts_text) return;
   if (may_be_record || info.category == kDatetime) reads.names.insert("DateStyle");

@@ -46,6 +46,7 @@ StatementEffect classify_utility(const ast::UtilityStatement& statement) {
   return std::visit(Overloaded{
                         [](const ast::DdlStatement&) { return kWrite; },
                         [](const ast::SetInitialSetting&) { return kWrite; },
+                        [](const ast::DoBlock&) { return kWrite; },
                         // Refined when the prepared statement is known.
                         [](const ast::Execute&) { return kWrite; },
                         [](const ast::BeginTransaction&) { return kBegin; },
@@ -171,6 +172,8 @@ bool ParsedStatement::is_replayable() const {
   if (const auto* savepoint = find_utility<ast::SavepointCommand>()) {
     return savepoint->kind != ast::SavepointCommand::Kind::kRollBack;
   }
+  // The statements of DO are recorded one by one. Equal results then imply an equal control flow.
+  if (find_utility<ast::DoBlock>() != nullptr) return true;
   return has_plan() || is_any_utility<ast::BeginTransaction, ast::EndTransaction, ast::SetSettings,
                                       ast::ShowSetting, ast::Prepare, ast::Execute, ast::Deallocate,
                                       ast::Fetch, ast::CloseCursor, ast::NoOperation>();

@@ -43,7 +43,8 @@ Result<NestedResult> NestedStatementExecutor::execute_statement(const NestedStat
                                                                 RowConsumer consume_row) {
   TRY(check_depth());
   StatementFrame& caller = *context_.statement;
-  StatementFrame frame{.access_limit = get_nested_access(caller),
+  StatementFrame frame{.named_parameters = statement.names,
+                       .access_limit = get_nested_access(caller),
                        .is_reading_ahead = caller.is_reading_ahead,
                        .is_running_plan = caller.is_running_plan};
   context_.statement = &frame;
@@ -67,7 +68,13 @@ Result<NestedResult> NestedStatementExecutor::execute_statement(const NestedStat
   }
   return NestedResult{.columns = portal.columns,
                       .row_count = std::max(portal.tag.value_or(CommandTag()).get_count(row_count),
-                                            portal.rows.get_changed_row_count())};
+                                            portal.rows.get_changed_row_count()),
+                      .is_query = statement.parsed->is_query()};
+}
+
+Result<void> NestedStatementExecutor::check_for_interrupt() {
+  if (!transactions_.has_snapshot()) TRY(transactions_.acquire_snapshot());
+  return context_.transaction->check_for_interrupt();
 }
 
 Result<void> NestedStatementExecutor::check_depth() {

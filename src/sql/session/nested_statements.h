@@ -16,6 +16,7 @@ class NestedStatementExecutor final : public NestedExecutor {
   Result<NestedResult> execute_statement(const NestedStatement& statement,
                                          RowConsumer consume_row) override;
   Result<std::optional<Error>> run_subtransaction(absl::FunctionRef<Result<void>()> body) override;
+  Result<void> check_for_interrupt() override;
 
  private:
   Result<void> check_depth();

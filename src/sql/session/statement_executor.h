@@ -80,6 +80,7 @@ class StatementExecutor {
   Result<CommandTag> execute_utility(const ast::Fetch& statement, Portal& portal);
   Result<CommandTag> execute_utility(const ast::CloseCursor& statement, Portal& portal);
   Result<CommandTag> execute_utility(const ast::SetConstraints& statement, Portal& portal);
+  Result<CommandTag> execute_utility(const ast::DoBlock& statement, Portal& portal);
   Result<CommandTag> execute_utility(const ast::NoOperation& statement, Portal& portal);
 
   SessionContext& context_;

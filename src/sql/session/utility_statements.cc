@@ -7,6 +7,7 @@
 #include "sql/context/replaced_counters.h"
 #include "sql/evaluator/row_expression.h"
 #include "sql/foreign_key/referential_actions.h"
+#include "sql/plpgsql/interpreter.h"
 #include "sql/session/initial_settings.h"
 #include "sql/session/statement_executor.h"
 
@@ -268,6 +269,15 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::CloseCursor& st
   TRY(portals_.get_portal(statement.name));
   portals_.close_portal(statement.name);
   return CommandTag{"CLOSE CURSOR"};
+}
+
+Result<CommandTag> StatementExecutor::execute_utility(const ast::DoBlock& statement,
+                                                      Portal& /*portal*/) {
+  StatementFrame& frame = *context_.statement;
+  frame.nested_access = TableAccess::kFull;
+  const Result<void> result = plpgsql::execute_program(statement.body, context_);
+  frame.nested_access = TableAccess::kNone;
+  return result.map([] { return CommandTag{"DO"}; });
 }
 
 Result<CommandTag> StatementExecutor::execute_utility(const ast::NoOperation& statement,

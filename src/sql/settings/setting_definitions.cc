@@ -211,6 +211,8 @@ Result<std::string> store_message_level(std::string_view text, SettingValues& va
                                               "debug", "log", "notice", "warning", "error"}));
   values.shows_warnings = level != "error";
   values.shows_notices = values.shows_warnings && level != "warning";
+  values.shows_log_messages = values.shows_notices && level != "notice";
+  values.shows_debug_messages = values.shows_log_messages && level != "log";
   return level;
 }
 

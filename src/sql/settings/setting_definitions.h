@@ -28,6 +28,8 @@ struct SettingValues {
   DateOrder date_order = DateOrder::kDefault;
   IntervalStyle interval_style = IntervalStyle::kPostgres;
   int extra_float_digits = 0;
+  bool shows_debug_messages = false;
+  bool shows_log_messages = false;
   bool shows_notices = false;
   bool shows_warnings = false;
   // Zero disables a timeout.

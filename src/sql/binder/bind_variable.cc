@@ -1,0 +1,87 @@
+#include "sql/binder/bind_variable.h"
+
+#include <algorithm>
+
+#include "sql/binder/bind_record.h"
+
+namespace quorate::binder {
+namespace {
+
+const NamedParameter* find_entry(const NamedParameters& names, std::string_view qualifier,
+                                 std::string_view name) {
+  const auto entry = std::ranges::find_if(names.entries, [&](const NamedParameter& candidate) {
+    return candidate.qualifier == qualifier && candidate.name == name;
+  });
+  return entry == names.entries.end() ? nullptr : &*entry;
+}
+
+bool names_column(const Scope& scope, const ast::ColumnReference& reference) {
+  const Result<const ScopeColumn*> column = resolve_column(scope, reference);
+  return column || column.error()->code == ErrorCode::kAmbiguousColumn ||
+         find_whole_row(scope, reference) != nullptr;
+}
+
+Result<Expression> bind_entry(const Clause& clause, const NamedParameter& entry) {
+  const auto bind_parameter = [&](std::size_t offset) {
+    return bind_expression(
+        clause, {.node = ast::Parameter{.number = entry.number + static_cast<int>(offset)}});
+  };
+  if (entry.kind == NamedParameter::Kind::kValue) return bind_parameter(0);
+  std::vector<OutputColumn> fields;
+  for (const std::string& name : entry.field_names) {
+    Expression value = TRY(bind_parameter(fields.size()));
+    fields.push_back({.name = name, .value = std::move(value)});
+  }
+  return make_record_constructor(clause.state, std::move(fields));
+}
+
+Result<Expression> bind_field(const Clause& clause, const NamedParameter& record,
+                              const std::string& name) {
+  if (record.kind == NamedParameter::Kind::kValue) {
+    return select_field(clause.state, TRY(bind_entry(clause, record)), name);
+  }
+  const auto field = std::ranges::find(record.field_names, name);
+  if (field == record.field_names.end()) {
+    return make_error(ErrorCode::kUndefinedColumn, R"(record "{}" has no field "{}")", record.name,
+                      name);
+  }
+  return bind_entry(
+      clause, {.number = record.number + static_cast<int>(field - record.field_names.begin())});
+}
+
+}  // namespace
+
+Result<std::optional<Expression>> bind_variable(const Clause& clause,
+                                                const ast::ColumnReference& reference) {
+  const StatementFrame& frame = *clause.state.context.statement;
+  // Stored SQL and the statements of referential actions are not part of the caller's text.
+  if (frame.named_parameters == nullptr || frame.is_enforcing_foreign_keys ||
+      !clause.allows_subqueries_and_parameters || clause.state.current_view != nullptr ||
+      !reference.schema.empty()) {
+    return std::nullopt;
+  }
+  const NamedParameters& names = *frame.named_parameters;
+  const NamedParameter* entry = find_entry(names, reference.table, reference.column);
+  const bool is_field = entry == nullptr;
+  if (is_field) entry = find_entry(names, "", reference.table);
+  if (entry == nullptr || (is_field && !entry->has_fields)) return std::nullopt;
+  if (names_column(clause.scope, reference)) {
+    const bool lacks_field = is_field && entry->kind != NamedParameter::Kind::kValue &&
+                             std::ranges::count(entry->field_names, reference.column) == 0;
+    if (names.conflict_policy == NameConflictPolicy::kUseColumn) return std::nullopt;
+    if (!lacks_field && names.conflict_policy == NameConflictPolicy::kError) {
+      return make_error(ErrorCode::kAmbiguousColumn,
+                        R"(reference "{}" is ambiguous: it names both a variable and a column)",
+                        reference.column);
+    }
+  }
+  if (entry->kind == NamedParameter::Kind::kUnassignedRecord) {
+    if (!is_field) return plan::make_expression(plan::Constant{}, Type{TypeId::kRecord});
+    return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                      R"(record "{}" is not assigned yet)", entry->name);
+  }
+  return is_field && !reference.column.empty() ? bind_field(clause, *entry, reference.column)
+                                               : bind_entry(clause, *entry);
+}
+
+}  // namespace quorate::binder

@@ -1,0 +1,409 @@
+#include <absl/cleanup/cleanup.h>
+
+#include <map>
+#include <ranges>
+
+#include "sql/parser/plpgsql_nodes.h"
+
+namespace quorate::plpgsql {
+namespace {
+
+using Body = decltype(Statement::body);
+
+template <typename Element>
+std::span<Element> make_span(Element* elements, int count) {
+  return {elements, static_cast<std::size_t>(count)};
+}
+
+Raise::Level convert_level(int level) {
+  using enum Raise::Level;
+  switch (level) {
+    case ERROR:
+      return kException;
+    case WARNING:
+      return kWarning;
+    case NOTICE:
+      return kNotice;
+    case INFO:
+      return kInfo;
+    case LOG:
+      return kLog;
+    default:
+      return kDebug;
+  }
+}
+
+Result<ReportField> convert_diagnostic(PLpgSQL_getdiag_kind kind) {
+  using enum ReportField;
+  switch (kind) {
+    case PLPGSQL_GETDIAG_ROW_COUNT:
+      return kRowCount;
+    case PLPGSQL_GETDIAG_ERROR_CONTEXT:
+      return kContext;
+    case PLPGSQL_GETDIAG_ERROR_DETAIL:
+      return kDetail;
+    case PLPGSQL_GETDIAG_ERROR_HINT:
+      return kHint;
+    case PLPGSQL_GETDIAG_RETURNED_SQLSTATE:
+      return kCode;
+    case PLPGSQL_GETDIAG_COLUMN_NAME:
+      return kColumnName;
+    case PLPGSQL_GETDIAG_CONSTRAINT_NAME:
+      return kConstraintName;
+    case PLPGSQL_GETDIAG_MESSAGE_TEXT:
+      return kMessage;
+    default:
+      return make_unsupported_error(
+          fmt::format("GET DIAGNOSTICS of {}", plpgsql_getdiag_kindname(kind)));
+  }
+}
+
+class ProgramConverter {
+ public:
+  explicit ProgramConverter(const PLpgSQL_function& function)
+      : datums_(make_span(function.datums, function.ndatums)) {
+    program_.variables.resize(datums_.size());
+    program_.conflict_policy = static_cast<NameConflictPolicy>(function.resolve_option);
+    program_.found_variable = add_implicit_variable(function.found_varno, "pg_catalog.bool");
+  }
+
+  Result<Program> finish(const PLpgSQL_stmt_block& body) {
+    program_.body = TRY(convert_statement(cast_node<PLpgSQL_stmt>(&body)));
+    return std::move(program_);
+  }
+
+ private:
+  template <typename Datum>
+  [[nodiscard]] const Datum& get_datum(int number) const {
+    return cast_node<Datum>(datums_[number]);
+  }
+
+  VariableIndex add_implicit_variable(int number, std::string type_name) {
+    program_.variables[number] = {.name = get_datum<PLpgSQL_variable>(number).refname,
+                                  .type_name = std::move(type_name)};
+    return number;
+  }
+
+  Result<void> add_declared_variable(int number) {
+    const auto& variable = get_datum<PLpgSQL_variable>(number);
+    std::string type_name = "record";
+    if (variable.dtype == PLPGSQL_DTYPE_VAR) {
+      const auto& scalar = get_datum<PLpgSQL_var>(number);
+      if (scalar.cursor_explicit_expr != nullptr)
+        return make_unsupported_error("a cursor in PL/pgSQL");
+      type_name = copy_string(scalar.datatype->typname);
+    }
+    std::optional<Sql> default_value = convert_optional_value(variable.default_val);
+    program_.variables[number] = {variable.refname, std::move(type_name), variable.notnull,
+                                  std::move(default_value)};
+    return {};
+  }
+
+  std::optional<std::size_t> convert_scope(const PLpgSQL_nsitem* item) {
+    std::vector<const PLpgSQL_nsitem*> new_items;
+    for (; item != nullptr && !scope_indexes_.contains(item); item = item->prev) {
+      new_items.push_back(item);
+    }
+    std::optional<std::size_t> index;
+    if (item != nullptr) index = scope_indexes_[item];
+    for (const PLpgSQL_nsitem* new_item : std::views::reverse(new_items)) {
+      ScopeEntry entry{.name = static_cast<const char*>(new_item->name), .previous_index = index};
+      if (new_item->itemtype != PLPGSQL_NSTYPE_LABEL) entry.variable = new_item->itemno;
+      index = scope_indexes_[new_item] = program_.scope_entries.size();
+      program_.scope_entries.push_back(std::move(entry));
+    }
+    return index;
+  }
+
+  Sql convert_sql(const PLpgSQL_expr* sql) { return {sql->query, convert_scope(sql->ns)}; }
+
+  Sql convert_value(const PLpgSQL_expr* value) {
+    return {fmt::format("SELECT {}", value->query), convert_scope(value->ns)};
+  }
+
+  std::optional<Sql> convert_optional_value(const PLpgSQL_expr* value) {
+    return value == nullptr ? std::nullopt : std::optional(convert_value(value));
+  }
+
+  std::vector<Sql> convert_values(const List* list) {
+    std::vector<Sql> values;
+    for (const PLpgSQL_expr* value : get_elements<PLpgSQL_expr>(list)) {
+      values.push_back(convert_value(value));
+    }
+    return values;
+  }
+
+  Query convert_dynamic_query(const PLpgSQL_expr* text, const List* arguments) {
+    return {.sql = convert_value(text), .is_dynamic = true, .arguments = convert_values(arguments)};
+  }
+
+  [[nodiscard]] Target convert_target(int number) const {
+    if (datums_[number]->dtype != PLPGSQL_DTYPE_RECFIELD) {
+      return {.variable = static_cast<VariableIndex>(number)};
+    }
+    const auto& field = get_datum<PLpgSQL_recfield>(number);
+    return {static_cast<VariableIndex>(field.recparentno), field.fieldname};
+  }
+
+  // variable may be null.
+  [[nodiscard]] std::vector<Target> convert_targets(const PLpgSQL_variable* variable) const {
+    if (variable == nullptr) return {};
+    if (variable->dtype != PLPGSQL_DTYPE_ROW) return {convert_target(variable->dno)};
+    const auto& row = cast_node<PLpgSQL_row>(variable);
+    std::vector<Target> targets;
+    for (const int number : make_span(row.varnos, row.nfields)) {
+      targets.push_back(convert_target(number));
+    }
+    return targets;
+  }
+
+  Result<Statements> convert_statements(const List* list) {
+    const absl::Cleanup leave_level = [&] { --depth_; };
+    if (++depth_ > kMaxBlockDepth) {
+      return make_error(ErrorCode::kStatementTooComplex,
+                        "PL/pgSQL statements are nested more than {} levels deep", kMaxBlockDepth);
+    }
+    Statements statements;
+    for (const PLpgSQL_stmt* statement : get_elements<PLpgSQL_stmt>(list)) {
+      statements.push_back(TRY(convert_statement(*statement)));
+    }
+    return statements;
+  }
+
+  Result<Statement> convert_statement(const PLpgSQL_stmt& statement) {
+    return Statement{TRY(dispatch_statement(&statement)), statement.lineno};
+  }
+
+  Result<Body> dispatch_statement(const PLpgSQL_stmt* node) {
+    switch (node->cmd_type) {
+      case PLPGSQL_STMT_BLOCK:
+        return convert_body(cast_node<PLpgSQL_stmt_block>(node));
+      case PLPGSQL_STMT_ASSIGN:
+        return convert_body(cast_node<PLpgSQL_stmt_assign>(node));
+      case PLPGSQL_STMT_IF:
+        return convert_body(cast_node<PLpgSQL_stmt_if>(node));
+      case PLPGSQL_STMT_CASE:
+        return convert_body(cast_node<PLpgSQL_stmt_case>(node));
+      case PLPGSQL_STMT_LOOP:
+        return make_loop(cast_node<PLpgSQL_stmt_loop>(node), WhileCondition());
+      case PLPGSQL_STMT_WHILE:
+        return convert_body(cast_node<PLpgSQL_stmt_while>(node));
+      case PLPGSQL_STMT_FORI:
+        return convert_body(cast_node<PLpgSQL_stmt_fori>(node));
+      case PLPGSQL_STMT_FORS:
+        return convert_body(cast_node<PLpgSQL_stmt_fors>(node));
+      case PLPGSQL_STMT_DYNFORS:
+        return convert_body(cast_node<PLpgSQL_stmt_dynfors>(node));
+      case PLPGSQL_STMT_FOREACH_A:
+        return convert_body(cast_node<PLpgSQL_stmt_foreach_a>(node));
+      case PLPGSQL_STMT_EXIT:
+        return convert_body(cast_node<PLpgSQL_stmt_exit>(node));
+      case PLPGSQL_STMT_RETURN:
+        return convert_body(cast_node<PLpgSQL_stmt_return>(node));
+      case PLPGSQL_STMT_RAISE:
+        return convert_body(cast_node<PLpgSQL_stmt_raise>(node));
+      case PLPGSQL_STMT_ASSERT:
+        return convert_body(cast_node<PLpgSQL_stmt_assert>(node));
+      case PLPGSQL_STMT_EXECSQL:
+        return convert_body(cast_node<PLpgSQL_stmt_execsql>(node));
+      case PLPGSQL_STMT_DYNEXECUTE:
+        return convert_body(cast_node<PLpgSQL_stmt_dynexecute>(node));
+      case PLPGSQL_STMT_PERFORM:
+        return Command{.query = {.sql = convert_sql(cast_node<PLpgSQL_stmt_perform>(node).expr)},
+                       .discards_rows = true};
+      case PLPGSQL_STMT_GETDIAG:
+        return convert_body(cast_node<PLpgSQL_stmt_getdiag>(node));
+      case PLPGSQL_STMT_CALL:
+        return Command{.query = {.sql = convert_sql(cast_node<PLpgSQL_stmt_call>(node).expr)}};
+      case PLPGSQL_STMT_COMMIT:
+      case PLPGSQL_STMT_ROLLBACK:
+        return make_unsupported_error("COMMIT or ROLLBACK in PL/pgSQL");
+      case PLPGSQL_STMT_RETURN_NEXT:
+      case PLPGSQL_STMT_RETURN_QUERY:
+        return make_unsupported_error("RETURN NEXT or RETURN QUERY");
+      case PLPGSQL_STMT_FORC:
+      case PLPGSQL_STMT_OPEN:
+      case PLPGSQL_STMT_FETCH:
+      case PLPGSQL_STMT_CLOSE:
+        break;
+    }
+    return make_unsupported_error("a cursor in PL/pgSQL");
+  }
+
+  Result<Body> convert_body(const PLpgSQL_stmt_block& node) {
+    Block block{.label = copy_string(node.label)};
+    for (const int number : make_span(node.initvarnos, node.n_initvars)) {
+      TRY(add_declared_variable(number));
+      block.variables.push_back(number);
+    }
+    block.body = TRY(convert_statements(node.body));
+    if (node.exceptions == nullptr) return block;
+    block.code_variable = add_implicit_variable(node.exceptions->sqlstate_varno, "pg_catalog.text");
+    block.message_variable =
+        add_implicit_variable(node.exceptions->sqlerrm_varno, "pg_catalog.text");
+    for (const auto* exception : get_elements<PLpgSQL_exception>(node.exceptions->exc_list)) {
+      Handler handler{.body = TRY(convert_statements(exception->action))};
+      for (const auto* item = exception->conditions; item != nullptr; item = item->next) {
+        handler.conditions.push_back(convert_error_code(item->sqlerrstate));
+      }
+      block.handlers.push_back(std::move(handler));
+    }
+    return block;
+  }
+
+  Result<Body> convert_body(const PLpgSQL_stmt_assign& node) {
+    // The text starts with the target. Comments have been removed.
+    const std::string_view text = node.expr->query;
+    bool is_quoted = false;
+    const auto* const end = std::ranges::find_if(text, [&](char character) {
+      is_quoted ^= character == '"';
+      return !is_quoted && (character == '=' || character == '[');
+    });
+    if (end == text.end() || *end == '[')
+      return make_unsupported_error("assignment to an array element");
+    return Assignment{
+        convert_target(node.varno),
+        {"SELECT " + std::string(std::next(end), text.end()), convert_scope(node.expr->ns)}};
+  }
+
+  Result<void> add_branch(const PLpgSQL_expr* condition, const List* body, Conditional& output) {
+    Statements statements = TRY(convert_statements(body));
+    output.branches.push_back({convert_value(condition), std::move(statements)});
+    return {};
+  }
+
+  Result<Body> convert_body(const PLpgSQL_stmt_if& node) {
+    Conditional conditional;
+    TRY(add_branch(node.cond, node.then_body, conditional));
+    for (const auto* branch : get_elements<PLpgSQL_if_elsif>(node.elsif_list)) {
+      TRY(add_branch(branch->cond, branch->stmts, conditional));
+    }
+    conditional.else_body = TRY(convert_statements(node.else_body));
+    return conditional;
+  }
+
+  Result<Body> convert_body(const PLpgSQL_stmt_case& node) {
+    Conditional conditional;
+    if (node.t_expr != nullptr) {
+      conditional.subject = {{.variable = add_implicit_variable(node.t_varno, "")},
+                             convert_value(node.t_expr)};
+    }
+    for (const auto* branch : get_elements<PLpgSQL_case_when>(node.case_when_list)) {
+      TRY(add_branch(branch->expr, branch->stmts, conditional));
+    }
+    if (node.have_else) conditional.else_body = TRY(convert_statements(node.else_stmts));
+    return conditional;
+  }
+
+  Result<Body> make_loop(const auto& node, decltype(Loop::source) source) {
+    Statements body = TRY(convert_statements(node.body));
+    return Loop{copy_string(node.label), std::move(source), std::move(body)};
+  }
+
+  Result<Body> convert_body(const PLpgSQL_stmt_while& node) {
+    return make_loop(node, WhileCondition{convert_value(node.cond)});
+  }
+
+  Result<Body> convert_body(const PLpgSQL_stmt_fori& node) {
+    return make_loop(node, IntegerRange{add_implicit_variable(node.var->dno, "pg_catalog.int4"),
+                                        convert_value(node.lower), convert_value(node.upper),
+                                        convert_optional_value(node.step), node.reverse != 0});
+  }
+
+  Result<Body> convert_body(const PLpgSQL_stmt_fors& node) {
+    return make_loop(node, QueryRows{convert_targets(node.var), {.sql = convert_sql(node.query)}});
+  }
+
+  Result<Body> convert_body(const PLpgSQL_stmt_dynfors& node) {
+    return make_loop(
+        node, QueryRows{convert_targets(node.var), convert_dynamic_query(node.query, node.params)});
+  }
+
+  Result<Body> convert_body(const PLpgSQL_stmt_foreach_a& node) {
+    if (node.slice != 0 || datums_[node.varno]->dtype == PLPGSQL_DTYPE_ROW) {
+      return make_unsupported_error("FOREACH with SLICE or several targets");
+    }
+    return make_loop(node, ArrayElements{convert_target(node.varno), convert_value(node.expr)});
+  }
+
+  Result<Body> convert_body(const PLpgSQL_stmt_exit& node) {
+    return Jump{node.is_exit ? Jump::Kind::kExit : Jump::Kind::kContinue, copy_string(node.label),
+                convert_optional_value(node.cond)};
+  }
+
+  static Result<Body> convert_body(const PLpgSQL_stmt_return& node) {
+    // The parser appends a RETURN without a line number.
+    if (node.lineno == 0 || (node.expr == nullptr && node.retvarno < 0)) return Jump();
+    return make_error(ErrorCode::kDatatypeMismatch, "RETURN cannot have a value in a DO block");
+  }
+
+  Result<Body> convert_body(const PLpgSQL_stmt_raise& node) {
+    Raise raise{.level = convert_level(node.elog_level),
+                .condition_name = copy_string(node.condname),
+                .arguments = convert_values(node.params)};
+    // The grammar has checked the name, so this cannot fail.
+    if (node.condname != nullptr) {
+      raise.code = convert_error_code(
+          plpgsql_recognize_err_condition(node.condname, /*allow_sqlstate=*/true));
+    }
+    if (node.message != nullptr) raise.format = node.message;
+    for (const auto* option : get_elements<PLpgSQL_raise_option>(node.options)) {
+      if (option->opt_type > PLPGSQL_RAISEOPTION_CONSTRAINT) {
+        return make_unsupported_error("RAISE with DATATYPE, TABLE or SCHEMA");
+      }
+      raise.options.push_back(
+          {static_cast<ReportField>(option->opt_type), convert_value(option->expr)});
+    }
+    return raise;
+  }
+
+  Result<Body> convert_body(const PLpgSQL_stmt_assert& node) {
+    return Assertion{convert_value(node.cond), convert_optional_value(node.message)};
+  }
+
+  Result<Body> convert_body(const PLpgSQL_stmt_execsql& node) {
+    return Command{.query = {.sql = convert_sql(node.sqlstmt)},
+                   .targets = convert_targets(node.target),
+                   .is_strict = node.strict};
+  }
+
+  Result<Body> convert_body(const PLpgSQL_stmt_dynexecute& node) {
+    return Command{.query = convert_dynamic_query(node.query, node.params),
+                   .targets = convert_targets(node.target),
+                   .is_strict = node.strict,
+                   .discards_rows = true};
+  }
+
+  Result<Body> convert_body(const PLpgSQL_stmt_getdiag& node) {
+    GetDiagnostics diagnostics;
+    for (const auto* item : get_elements<PLpgSQL_diag_item>(node.diag_items)) {
+      const ReportField field = TRY(convert_diagnostic(item->kind));
+      diagnostics.items.push_back({convert_target(item->target), field});
+    }
+    return diagnostics;
+  }
+
+  std::span<PLpgSQL_datum*> datums_;
+  Program program_;
+  std::map<const PLpgSQL_nsitem*, std::size_t> scope_indexes_;
+  int depth_ = 0;
+};
+
+}  // namespace
+
+ErrorCode convert_error_code(int packed_code) {
+  constexpr std::size_t kSqlstateLength = 5;
+  constexpr unsigned kCharacterCount = 64;
+  std::string sqlstate;
+  for (auto rest = static_cast<unsigned>(packed_code); sqlstate.size() < kSqlstateLength;
+       rest /= kCharacterCount) {
+    sqlstate += static_cast<char>('0' + (rest % kCharacterCount));
+  }
+  return ErrorCode{pack_sqlstate(sqlstate)};
+}
+
+Result<Program> convert_program(const PLpgSQL_function& function) {
+  return ProgramConverter(function).finish(*function.action);
+}
+
+}  // namespace quorate::plpgsql

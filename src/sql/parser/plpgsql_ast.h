@@ -1,0 +1,200 @@
+#pragma once
+
+// Syntax trees of PL/pgSQL. Expressions and SQL statements remain text until they are reached,
+// because an earlier statement can create what they name.
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/error_code.h"
+#include "sql/catalog/named_parameters.h"
+
+namespace quorate::plpgsql {
+
+struct Statement;
+using Statements = std::vector<Statement>;
+
+// Into Program::variables.
+using VariableIndex = std::size_t;
+
+// A variable, or else the label of the variables that were declared after it.
+struct ScopeEntry {
+  std::string name;
+  std::optional<VariableIndex> variable;
+  // Into Program::scope_entries.
+  std::optional<std::size_t> previous_index;
+};
+
+// One SQL statement. An expression is a SELECT.
+struct Sql {
+  std::string text;
+  // The last of the visible Program::scope_entries.
+  std::optional<std::size_t> scope_index;
+};
+
+struct Declaration {
+  std::string name;
+  // As written, including %TYPE. Empty for the subject of CASE, which has the type of its value.
+  std::string type_name;
+  bool is_not_null = false;
+  std::optional<Sql> default_value;
+};
+
+struct Target {
+  VariableIndex variable = 0;
+  // Empty for the whole variable.
+  std::string field_name;
+};
+
+struct Query {
+  // For EXECUTE, the expression that gives the text.
+  Sql sql;
+  bool is_dynamic = false;
+  // The USING clause.
+  std::vector<Sql> arguments;
+};
+
+struct Handler {
+  // kSuccessfulCompletion stands for OTHERS, and a code that ends in 000 for its class.
+  std::vector<ErrorCode> conditions;
+  Statements body;
+};
+
+struct Block {
+  std::string label;
+  std::vector<VariableIndex> variables;
+  Statements body;
+  std::vector<Handler> handlers;
+  // SQLSTATE and SQLERRM, if there are handlers.
+  VariableIndex code_variable = 0;
+  VariableIndex message_variable = 0;
+};
+
+struct Assignment {
+  Target target;
+  Sql value;
+};
+
+struct Branch {
+  Sql condition;
+  Statements body;
+};
+
+// IF or CASE.
+struct Conditional {
+  // The conditions of a simple CASE read its target.
+  std::optional<Assignment> subject;
+  std::vector<Branch> branches;
+  // Absent for a CASE without ELSE.
+  std::optional<Statements> else_body;
+};
+
+struct WhileCondition {
+  // Absent for LOOP.
+  std::optional<Sql> condition;
+};
+
+struct IntegerRange {
+  VariableIndex variable = 0;
+  Sql first;
+  Sql last;
+  std::optional<Sql> step;
+  bool is_reversed = false;
+};
+
+struct QueryRows {
+  std::vector<Target> targets;
+  Query query;
+};
+
+struct ArrayElements {
+  Target target;
+  Sql array;
+};
+
+struct Loop {
+  std::string label;
+  std::variant<WhileCondition, IntegerRange, QueryRows, ArrayElements> source;
+  Statements body;
+};
+
+struct Jump {
+  enum class Kind : std::uint8_t { kExit, kContinue, kReturn };
+  Kind kind = Kind::kReturn;
+  // Empty for the innermost loop.
+  std::string label;
+  std::optional<Sql> condition;
+};
+
+// In the order of PLpgSQL_raise_option_type, which lacks the last two.
+enum class ReportField : std::uint8_t {
+  kCode,
+  kMessage,
+  kDetail,
+  kHint,
+  kColumnName,
+  kConstraintName,
+  kContext,
+  kRowCount,
+};
+
+struct Raise {
+  enum class Level : std::uint8_t { kDebug, kLog, kInfo, kNotice, kWarning, kException };
+  struct Option {
+    ReportField field = ReportField::kCode;
+    Sql value;
+  };
+
+  Level level = Level::kException;
+  // Empty if there is none. code is its value.
+  std::string condition_name;
+  ErrorCode code = ErrorCode::kSuccessfulCompletion;
+  std::optional<std::string> format;
+  std::vector<Sql> arguments;
+  std::vector<Option> options;
+};
+
+struct Assertion {
+  Sql condition;
+  std::optional<Sql> message;
+};
+
+// An SQL statement, PERFORM or EXECUTE.
+struct Command {
+  Query query;
+  // The INTO clause.
+  std::vector<Target> targets;
+  bool is_strict = false;
+  // Otherwise, result rows need targets.
+  bool discards_rows = false;
+};
+
+struct GetDiagnostics {
+  struct Item {
+    Target target;
+    ReportField field = ReportField::kRowCount;
+  };
+
+  std::vector<Item> items;
+};
+
+struct Statement {
+  std::variant<Block, Assignment, Conditional, Loop, Jump, Raise, Assertion, Command,
+               GetDiagnostics>
+      body;
+  int line_number = 0;
+};
+
+struct Program {
+  std::vector<Declaration> variables;
+  std::vector<ScopeEntry> scope_entries;
+  VariableIndex found_variable = 0;
+  NameConflictPolicy conflict_policy = NameConflictPolicy::kError;
+  Statement body;
+};
+
+}  // namespace quorate::plpgsql

@@ -1,0 +1,370 @@
+#include "sql/plpgsql/interpreter.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "sql/binder/binder.h"
+#include "sql/parser/plpgsql_parser.h"
+#include "sql/planner/planner.h"
+#include "sql/plpgsql/reports.h"
+#include "sql/spill/row_store.h"
+
+namespace quorate::plpgsql {
+namespace {
+
+constexpr std::string_view kContextPrefix = "PL/pgSQL function inline_code_block line ";
+
+// The EXIT, CONTINUE or RETURN that is leaving the current statement, or null.
+using PendingJump = const Jump*;
+
+TypedValue make_text(std::string_view text) {
+  return {Value::from_string(text), {TypeId::kText}};
+}
+
+std::string normalize_keyword(std::string text) {
+  absl::StripAsciiWhitespace(&text);
+  return absl::AsciiStrToLower(text);
+}
+
+class Interpreter {
+ public:
+  Interpreter(SessionContext& context, const Program& program)
+      : context_(context), program_(program) {}
+
+  Result<void> run_program() {
+    variables_.declare_scalar(program_.found_variable, {TypeId::kBool});
+    TRY(set_found(false));
+    TRY(execute_statement(program_.body));
+    return {};
+  }
+
+ private:
+  Result<PendingJump> execute_statement(const Statement& statement) {
+    Result<PendingJump> result =
+        std::visit([this](const auto& body) { return this->execute_body(body); }, statement.body);
+    if (result) return result;
+    Error& error = result.error();
+    // The position is in the nested statement, whose text the client does not have.
+    error->position = 0;
+    if (error->context.find(kContextPrefix) == std::string::npos) {
+      error->context += fmt::format("{}{}{}", error->context.empty() ? "" : "\n", kContextPrefix,
+                                    statement.line_number);
+    }
+    return result;
+  }
+
+  Result<PendingJump> execute_statements(const Statements& statements) {
+    TRY(context_.nested->check_for_interrupt());
+    for (const Statement& statement : statements) {
+      if (PendingJump jump = TRY(execute_statement(statement))) return jump;
+    }
+    return nullptr;
+  }
+
+  Result<void> set_found(bool is_found) {
+    return variables_.assign_value({.variable = program_.found_variable},
+                                   {Value::from_bool(is_found), {TypeId::kBool}});
+  }
+
+  Result<void> define_scalar(VariableIndex index, const TypedValue& value) {
+    variables_.declare_scalar(index, value.type);
+    return variables_.assign_value({.variable = index}, value);
+  }
+
+  // --- Declarations ---
+
+  Result<Columns> get_table_columns(std::string_view table_name) {
+    const std::shared_ptr<const Plan> plan =
+        TRY(plan_query(*TRY(parse_query(fmt::format("TABLE {}", table_name))), context_));
+    return Columns(plan, &plan->columns);
+  }
+
+  // Resolves name%TYPE.
+  Result<Type> resolve_copied_type(std::string_view name) {
+    const ast::Expression expression = TRY(parse_expression(name));
+    const auto* reference = std::get_if<ast::ColumnReference>(&expression.node);
+    if (reference != nullptr && !reference->table.empty()) {
+      const Columns columns = TRY(get_table_columns(name.substr(0, name.rfind('.'))));
+      const auto column = std::ranges::find(*columns, reference->column, &ResultColumn::name);
+      if (column != columns->end()) return column->type;
+    } else if (reference != nullptr) {
+      for (const VariableIndex index : std::views::reverse(visible_variables_)) {
+        const Variable& variable = variables_.get_variable(index);
+        if (program_.variables[index].name == reference->column &&
+            variable.kind == Variable::Kind::kScalar) {
+          return variable.columns->front().type;
+        }
+      }
+    }
+    return make_error(ErrorCode::kSyntaxError, "{}%TYPE names no scalar variable or column", name);
+  }
+
+  Result<Type> resolve_type(std::string_view name) {
+    const ast::Expression expression = TRY(parse_expression(fmt::format("CAST(NULL AS {})", name)));
+    const auto* cast = std::get_if<ast::Cast>(&expression.node);
+    if (cast == nullptr)
+      return make_error(ErrorCode::kSyntaxError, R"(invalid type name "{}")", name);
+    return resolve_type_name(context_, cast->type);
+  }
+
+  Result<void> declare_variable(VariableIndex index) {
+    const Declaration& declaration = program_.variables[index];
+    const std::string& text = declaration.type_name;
+    const std::size_t separator = text.rfind('%');
+    const std::string name = text.substr(0, separator);
+    const std::string suffix =
+        separator == std::string::npos ? "" : normalize_keyword(text.substr(separator + 1));
+    if (normalize_keyword(text) == "record") {
+      variables_.declare_record(index, nullptr);
+    } else if (suffix == "rowtype") {
+      variables_.declare_record(index, TRY(get_table_columns(name)));
+    } else {
+      variables_.declare_scalar(
+          index, TRY(suffix == "type" ? resolve_copied_type(name) : resolve_type(text)));
+    }
+    visible_variables_.push_back(index);
+    if (!declaration.default_value) {
+      // A domain can forbid NULL.
+      const Variable& variable = variables_.get_variable(index);
+      if (variable.kind != Variable::Kind::kScalar) return {};
+      return variables_.assign_value({.variable = index},
+                                     {.type = variable.columns->front().type.get_base_type()});
+    }
+    return variables_.assign_value({.variable = index},
+                                   TRY(sql_.evaluate_value(*declaration.default_value)));
+  }
+
+  // --- Blocks and conditions ---
+
+  Result<PendingJump> execute_body(const Block& block) {
+    const absl::Cleanup hide_variables = [this, count = visible_variables_.size()] {
+      visible_variables_.resize(count);
+    };
+    for (const VariableIndex index : block.variables) {
+      TRY(declare_variable(index));
+    }
+    PendingJump jump =
+        TRY(block.handlers.empty() ? execute_statements(block.body) : execute_with_handlers(block));
+    const bool ends_here = jump != nullptr && jump->kind == Jump::Kind::kExit &&
+                           !jump->label.empty() && jump->label == block.label;
+    return ends_here ? nullptr : jump;
+  }
+
+  Result<PendingJump> execute_with_handlers(const Block& block) {
+    PendingJump jump = nullptr;
+    std::optional<Error> error = TRY(context_.nested->run_subtransaction([&]() -> Result<void> {
+      jump = TRY(execute_statements(block.body));
+      return {};
+    }));
+    if (!error) return jump;
+    const ErrorFields& fields = *error->operator->();
+    const auto handler = std::ranges::find_if(block.handlers, [&](const Handler& candidate) {
+      return handles_error(candidate, fields.code);
+    });
+    if (handler == block.handlers.end()) return Failure(std::move(*error));
+    TRY(define_scalar(block.code_variable, make_text(get_sqlstate(fields.code))));
+    TRY(define_scalar(block.message_variable, make_text(fields.message)));
+    const absl::Cleanup restore_error = [this, outer = std::exchange(handled_error_, &fields)] {
+      handled_error_ = outer;
+    };
+    return execute_statements(handler->body);
+  }
+
+  Result<PendingJump> execute_body(const Conditional& conditional) {
+    if (const std::optional<Assignment>& subject = conditional.subject) {
+      TRY(define_scalar(subject->target.variable, TRY(sql_.evaluate_value(subject->value))));
+    }
+    for (const Branch& branch : conditional.branches) {
+      if (TRY(sql_.evaluate_condition(branch.condition))) return execute_statements(branch.body);
+    }
+    if (!conditional.else_body) return make_error(kCaseNotFound, "case not found");
+    return execute_statements(*conditional.else_body);
+  }
+
+  Result<PendingJump> execute_body(const Jump& jump) {
+    return !jump.condition || TRY(sql_.evaluate_condition(*jump.condition)) ? &jump : nullptr;
+  }
+
+  // --- Loops ---
+
+  Result<PendingJump> execute_body(const Loop& loop) {
+    return std::visit([&](const auto& source) { return this->execute_loop(loop, source); },
+                      loop.source);
+  }
+
+  // begin_iteration gets the number of earlier iterations, and returns false at the end.
+  Result<PendingJump> run_iterations(const Loop& loop,
+                                     absl::FunctionRef<Result<bool>(std::size_t)> begin_iteration) {
+    PendingJump jump = nullptr;
+    std::size_t count = 0;
+    while (jump == nullptr && TRY(begin_iteration(count))) {
+      ++count;
+      jump = TRY(execute_statements(loop.body));
+      const bool is_target = jump != nullptr && jump->kind != Jump::Kind::kReturn &&
+                             (jump->label.empty() || jump->label == loop.label);
+      if (is_target && std::exchange(jump, nullptr)->kind == Jump::Kind::kExit) break;
+    }
+    if (!std::holds_alternative<WhileCondition>(loop.source)) TRY(set_found(count > 0));
+    return jump;
+  }
+
+  Result<PendingJump> execute_loop(const Loop& loop, const WhileCondition& source) {
+    return run_iterations(loop, [&](std::size_t) {
+      return source.condition ? sql_.evaluate_condition(*source.condition) : Result<bool>(true);
+    });
+  }
+
+  Result<std::int64_t> evaluate_bound(const Sql& expression) {
+    const Value value = TRY(sql_.evaluate_as(expression, TypeId::kInt4));
+    if (!value.is_null()) return value.get_integer();
+    return make_error(ErrorCode::kNullValueNotAllowed, "a bound or the step of FOR is NULL");
+  }
+
+  Result<PendingJump> execute_loop(const Loop& loop, const IntegerRange& range) {
+    const std::int64_t first = TRY(evaluate_bound(range.first));
+    const std::int64_t last = TRY(evaluate_bound(range.last));
+    const std::int64_t step = range.step ? TRY(evaluate_bound(*range.step)) : 1;
+    if (step <= 0) {
+      return make_error(ErrorCode::kInvalidParameterValue,
+                        "the step of FOR is {}, but must be positive", step);
+    }
+    variables_.declare_scalar(range.variable, {TypeId::kInt4});
+    return run_iterations(loop, [&](std::size_t count) -> Result<bool> {
+      const std::int64_t value =
+          first + (static_cast<std::int64_t>(count) * (range.is_reversed ? -step : step));
+      if (range.is_reversed ? value < last : value > last) return false;
+      TRY(variables_.assign_value({.variable = range.variable},
+                                  {Value::from_integer(value), {TypeId::kInt4}}));
+      return true;
+    });
+  }
+
+  // The rows are computed first, so that the query does not see the writes of the body.
+  Result<PendingJump> execute_loop(const Loop& loop, const QueryRows& source) {
+    const MemoryLimits limits = context_.get_memory_limits(MemoryUse::kQuery);
+    MemoryAccount memory(limits);
+    std::unique_ptr<RowStore> rows;
+    const NestedResult result =
+        TRY(sql_.execute_query(source.query, [&](std::span<const Value> row) -> Result<bool> {
+          if (!rows) rows = std::make_unique<RowStore>(memory, row.size());
+          TRY(rows->append_row(row));
+          return true;
+        }));
+    if (!result.columns) {
+      return make_error(ErrorCode{pack_sqlstate("42P11")}, "the statement of FOR returns no rows");
+    }
+    TRY(variables_.assign_row(source.targets, result.columns,
+                              rows ? TRY(rows->read_row(0)) : std::span<const Value>()));
+    return run_iterations(loop, [&](std::size_t count) -> Result<bool> {
+      if (!rows || count == rows->get_row_count()) return false;
+      TRY(variables_.assign_row(source.targets, result.columns, TRY(rows->read_row(count))));
+      return true;
+    });
+  }
+
+  Result<PendingJump> execute_loop(const Loop& loop, const ArrayElements& source) {
+    const TypedValue array = TRY(sql_.evaluate_value(source.array));
+    if (array.value.is_null())
+      return make_error(ErrorCode::kNullValueNotAllowed, "the array of FOREACH is NULL");
+    const std::optional<TypeId> element_type = get_type_info(array.type.id).element_type;
+    if (!element_type) return make_error(ErrorCode::kDatatypeMismatch, "FOREACH requires an array");
+    const Type type{*element_type};
+    return run_iterations(loop, [&](std::size_t count) -> Result<bool> {
+      if (count == array.value.get_array().size()) return false;
+      TRY(variables_.assign_value(source.target, {array.value.get_array()[count], type}));
+      return true;
+    });
+  }
+
+  // --- Simple statements ---
+
+  Result<PendingJump> execute_body(const Assignment& assignment) {
+    TRY(variables_.assign_value(assignment.target, TRY(sql_.evaluate_value(assignment.value))));
+    return nullptr;
+  }
+
+  Result<PendingJump> execute_body(const Command& command) {
+    const bool has_targets = !command.targets.empty();
+    std::optional<std::vector<Value>> first_row;
+    const NestedResult result =
+        TRY(sql_.execute_query(command.query, [&](std::span<const Value> row) -> Result<bool> {
+          const bool is_first = !first_row;
+          if (is_first && has_targets) first_row.emplace(row.begin(), row.end());
+          return !has_targets || command.query.is_dynamic || (command.is_strict && is_first);
+        }));
+    row_count_ = result.row_count;
+    const bool is_static_query = !command.query.is_dynamic && result.is_query;
+    if (is_static_query) TRY(set_found(result.row_count > 0));
+    if (!has_targets) {
+      if (!result.columns || command.discards_rows) return nullptr;
+      return make_error(ErrorCode::kSyntaxError, "the rows of a query need INTO or PERFORM");
+    }
+    if (!result.columns)
+      return make_error(ErrorCode::kSyntaxError, "INTO requires a statement that returns rows");
+    if (command.is_strict && !first_row) return make_error(kNoDataFound, "query returned no rows");
+    if (result.row_count > 1 && (command.is_strict || is_static_query)) {
+      return make_error(kTooManyRows, "query returned more than one row");
+    }
+    TRY(variables_.assign_row(command.targets, result.columns,
+                              first_row.value_or(std::vector<Value>())));
+    return nullptr;
+  }
+
+  Result<PendingJump> execute_body(const Raise& raise) {
+    if (raise.condition_name.empty() && !raise.format && raise.options.empty()) {
+      return Failure(Error(*TRY(get_handled_error())));
+    }
+    ErrorFields report = TRY(build_report(raise, sql_));
+    if (raise.level == Raise::Level::kException) return Failure(Error(std::move(report)));
+    TRY(context_.sink.flush_if_full());
+    static_assert(static_cast<NoticeSeverity>(Raise::Level::kWarning) == NoticeSeverity::kWarning);
+    context_.add_notice(static_cast<NoticeSeverity>(raise.level), report);
+    return nullptr;
+  }
+
+  Result<PendingJump> execute_body(const Assertion& assertion) {
+    if (TRY(sql_.evaluate_condition(assertion.condition))) return nullptr;
+    std::optional<std::string> message;
+    if (assertion.message) message = TRY(sql_.evaluate_text(*assertion.message));
+    return make_error(kAssertFailure, "{}", message.value_or("assertion failed"));
+  }
+
+  Result<PendingJump> execute_body(const GetDiagnostics& diagnostics) {
+    for (const GetDiagnostics::Item& item : diagnostics.items) {
+      TypedValue value{Value::from_integer(static_cast<std::int64_t>(row_count_)), {TypeId::kInt8}};
+      if (item.field != ReportField::kRowCount) {
+        value = make_text(get_report_field(*TRY(get_handled_error()), item.field));
+      }
+      TRY(variables_.assign_value(item.target, value));
+    }
+    return nullptr;
+  }
+
+  [[nodiscard]] Result<const ErrorFields*> get_handled_error() const {
+    if (handled_error_ != nullptr) return handled_error_;
+    return make_error(kNoActiveHandler, "this statement can only be used in an exception handler");
+  }
+
+  SessionContext& context_;
+  const Program& program_;
+  Variables variables_{context_, program_};
+  SqlRunner sql_{context_, program_, variables_};
+  // Those of the enclosing blocks, in the order of their declarations.
+  std::vector<VariableIndex> visible_variables_;
+  // That of the innermost running handler.
+  const ErrorFields* handled_error_ = nullptr;
+  // Of the last Command.
+  std::uint64_t row_count_ = 0;
+};
+
+}  // namespace
+
+Result<void> execute_program(std::string_view text, SessionContext& context) {
+  const Program program = TRY(parse_program(text));
+  return Interpreter(context, program).run_program();
+}
+
+}  // namespace quorate::plpgsql
