@@ -67,7 +67,9 @@ are over `FOR SHARE` with `now()`, with `clock_timestamp()`, and a foreign key c
 | One-shot | 229 to 406 | 0 | 65 to 70 | 38 to 51 |
 
 A one-shot holder first made only 2 to 16 commits, because its shared turn admitted the shared locks of its own writer. It now
-gets an exclusive turn after a loss on a guard.
+gets an exclusive turn after a loss on a guard. That turn must claim the guard's leaf for writing, although the commit only
+validates it. With a claim to validate, one-shot and schema-changing holders stalled, and made 1 to 6 commits instead of 29 to 41.
+No test covers that, because their count of attempts hardly changes.
 
 ## Test
 

@@ -110,7 +110,9 @@ bool Runner::add_lost_pages(RetryState& retry_state, const Outcome& outcome) con
   }
   const auto is_validated = [&](PageId page) {
     const PageAccess* const access = outcome.write_set->find_access(page);
-    return access != nullptr && access->kind == RecordKind::kRead;
+    // The holder of a lock guard writes its leaf to arm the guard again.
+    return access != nullptr && access->kind == RecordKind::kRead &&
+           (retry_state.kind == TurnKind::kShared || !is_lock_guard_tree(access->tree));
   };
   retry_state.validation_loss_count =
       std::ranges::all_of(lost_pages, is_validated) ? retry_state.validation_loss_count + 1 : 0;
