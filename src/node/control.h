@@ -88,6 +88,8 @@ struct ControlRequest {
   bool describes_disk = false;
   // See LogSummary::last_closed_header.
   Snapshot available_entries;
+  // See StorageNode::suspend_appends.
+  bool suspends_appends = false;
   std::optional<ForcedRestartPlan> forced_restart;
   // Fails unless the first pages from first_page on can return to the snapshot. Changes nothing.
   std::optional<DigestRequest> rollback_check;

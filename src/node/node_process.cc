@@ -160,6 +160,7 @@ class NodeProcess {
       const Result<void> result = service_->change_membership(*request->membership_change);
       if (!result) return {.error = result.error()->message};
     }
+    if (request->suspends_appends) service_->suspend_appends();
     if (request->forced_restart) {
       const Result<void> result = service_->force_restart(*request->forced_restart);
       if (!result) return {.error = result.error()->message};

@@ -69,6 +69,7 @@ class NodeService {
       const Snapshot& /*available*/) const {
     return std::nullopt;
   }
+  virtual void suspend_appends() {}
   virtual Result<void> force_restart(const ForcedRestartPlan& /*plan*/) {
     return make_error(ErrorCode::kFeatureNotSupported, "the node stores no logs");
   }

@@ -159,6 +159,7 @@ class StorageService final : public NodeService {
       const Snapshot& available) const override {
     return node_.get_disk_summary(available);
   }
+  void suspend_appends() override { node_.suspend_appends(); }
   Result<void> force_restart(const ForcedRestartPlan& plan) override {
     return node_.force_restart(plan);
   }

@@ -6,6 +6,7 @@ namespace quorate {
 namespace {
 
 constexpr Duration kDiskStallThreshold = std::chrono::seconds(3);
+constexpr Duration kMaxAppendSuspension = std::chrono::seconds(10);
 
 template <typename Receiver, typename T>
 concept Handles =
@@ -237,6 +238,10 @@ std::optional<DiskSummary> StorageNode::get_disk_summary(const Snapshot& availab
                      .forced_restarts = context_.get_history_guard().get_forced_restarts()};
 }
 
+void StorageNode::suspend_appends() {
+  append_resume_tick_ = context_.get_tick_count() + kMaxAppendSuspension / kTickInterval;
+}
+
 Result<void> StorageNode::force_restart(const ForcedRestartPlan& plan) {
   HistoryGuard& guard = context_.get_history_guard();
   const std::vector<ForcedRestart>& restarts = plan.list.restarts;
@@ -257,6 +262,7 @@ Result<void> StorageNode::force_restart(const ForcedRestartPlan& plan) {
 }
 
 void StorageNode::handle_forced_restart() {
+  append_resume_tick_ = 0;
   HistoryGuard& guard = context_.get_history_guard();
   const bool has_discarded_entries = guard.get_forced_restarts().restarts.back().discards_any_entry(
       guard.get_held_positions().value_or(LogPositions()));
@@ -314,6 +320,7 @@ void StorageNode::dispatch(NodeId sender, T& message) {
   if constexpr (Handles<ClusterProgress, T>) progress_.handle(sender, message);
   if constexpr (Handles<LogStore, T>) logs_.handle(sender, message);
   if constexpr (Handles<ReplicaQuarantine, T>) quarantine_.handle(sender, message);
+  if (std::same_as<T, AppendRequest> && context_.get_tick_count() < append_resume_tick_) return;
   if constexpr (Handles<LogReplica, T>) {
     if constexpr (OneOf<T, AppendRequest, CopyLogReply>) {
       if (!logs_.has_log_capacity()) return;

@@ -98,6 +98,9 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
 
   // Returns nothing until the page store is open. See LogSummary for available.
   [[nodiscard]] std::optional<DiskSummary> get_disk_summary(const Snapshot& available) const;
+  // Refuses appends until the next forced restart, or for 10 s. An entry that arrived after the
+  // planning of that restart would make only some nodes refuse it.
+  void suspend_appends();
   // R5: restarts the logs without the nodes that the last element of plan.list excludes. A node
   // that holds entries which that discards erases them, and then needs a new process and this call
   // again.
@@ -160,6 +163,7 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
   ReplicaQuarantine quarantine_;
   FreeSpace free_space_ = FreeSpace::kAmple;
   std::optional<std::uint8_t> conflicting_zone_;
+  std::uint64_t append_resume_tick_ = 0;
   std::optional<PageRollback> rollback_;
   bool is_rolling_back_ = false;
   std::optional<OriginScanner> origin_scanner_;

@@ -15,8 +15,8 @@ namespace {
 constexpr Duration kCallTimeout = std::chrono::seconds(3);
 constexpr Duration kRestartTimeout = std::chrono::seconds(60);
 constexpr Duration kPollInterval = std::chrono::milliseconds(100);
-// An entry that arrives after the planning fails the restart midway, so the logs of a working
-// cluster must have been idle for this long.
+// A forced restart closes every connection and ends the archive, so a working cluster must have
+// been idle for this long.
 constexpr Duration kMinIdleDuration = std::chrono::seconds(1);
 constexpr int kMaxIdleCheckCount = 5;
 
@@ -146,32 +146,51 @@ std::vector<NodeConfig> list_nodes(const std::vector<Participant>& participants)
   return nodes;
 }
 
-// participants have the nodes' latest descriptions of their disks.
-Result<ForcedRestartPlan> plan_when_idle(const ClusterConfig& config,
-                                         std::vector<Participant> participants) {
-  const std::vector<NodeConfig> nodes = list_nodes(participants);
-  for (int check_count = 0; check_count < kMaxIdleCheckCount; ++check_count) {
-    const Snapshot available = find_available_entries(TRY(collect_disks(participants)));
-    if (std::ranges::none_of(participants, is_blocked))
-      std::this_thread::sleep_for(kMinIdleDuration);
-    participants = TRY(
-        call_participants(config, nodes, {.describes_disk = true, .available_entries = available}));
-    const DiskSummaries disks = TRY(collect_disks(participants));
-    if (find_available_entries(disks) == available) {
-      return plan_forced_restart(participants.front().report.membership, disks,
-                                 std::random_device()());
-    }
-  }
+Result<Snapshot> query_available_entries(const ClusterConfig& config,
+                                         const std::vector<NodeConfig>& nodes,
+                                         bool suspends_appends) {
+  const ControlRequest request{.describes_disk = true, .suspends_appends = suspends_appends};
+  return find_available_entries(TRY(collect_disks(TRY(call_participants(config, nodes, request)))));
+}
+
+Failure make_growth_refusal() {
   return make_restart_refusal(
       "the logs of the remaining nodes are still growing. Stop the writers or their clients");
+}
+
+Result<void> wait_until_idle(const ClusterConfig& config, const std::vector<NodeConfig>& nodes) {
+  std::optional<Snapshot> previous;
+  for (int check_count = 0; check_count < kMaxIdleCheckCount; ++check_count) {
+    const Snapshot available =
+        TRY(query_available_entries(config, nodes, /*suspends_appends=*/false));
+    if (std::exchange(previous, available) == available) return {};
+    std::this_thread::sleep_for(kMinIdleDuration);
+  }
+  return make_growth_refusal();
+}
+
+Result<ForcedRestartPlan> plan_from_disks(const ClusterConfig& config,
+                                          const std::vector<Participant>& candidates,
+                                          const ForceRestartOptions& options) {
+  const std::vector<NodeConfig> nodes = list_nodes(candidates);
+  const bool is_working = std::ranges::none_of(candidates, is_blocked);
+  if (is_working) TRY(wait_until_idle(config, nodes));
+  const Snapshot available = TRY(query_available_entries(
+      config, nodes, /*suspends_appends=*/is_working && options.accepts_data_loss));
+  const std::vector<Participant> participants = TRY(
+      call_participants(config, nodes, {.describes_disk = true, .available_entries = available}));
+  const DiskSummaries disks = TRY(collect_disks(participants));
+  if (find_available_entries(disks) != available) return make_growth_refusal();
+  return plan_forced_restart(participants.front().report.membership, disks, std::random_device()());
 }
 
 // A survivor that a repair had replaced cannot take part, because it has an earlier membership
 // (M1). The plan excludes it if the other nodes hold all its entries.
 Result<ForcedRestartPlan> plan_at_latest_version(const ClusterConfig& config,
-                                                 const std::vector<Participant>& participants) {
+                                                 const std::vector<Participant>& participants,
+                                                 const ForceRestartOptions& options) {
   const Result<void> agreement = check_memberships(participants);
-  if (agreement) return plan_when_idle(config, participants);
+  if (agreement) return plan_from_disks(config, participants, options);
   MembershipVersion latest_version = 0;
   for (const auto& [node, report] : participants) {
     latest_version = std::max(latest_version, report.membership.version);
@@ -186,7 +205,7 @@ Result<ForcedRestartPlan> plan_at_latest_version(const ClusterConfig& config,
   std::ranges::partition_copy(participants, std::back_inserter(replaced),
                               std::back_inserter(current), is_replaced);
   if (std::ranges::none_of(current, is_blocked)) return Failure(agreement.error());
-  Result<ForcedRestartPlan> plan = plan_when_idle(config, current);
+  Result<ForcedRestartPlan> plan = plan_from_disks(config, current, options);
   if (!plan) return Failure(agreement.error());
   const DiskSummaries disks = TRY(collect_disks(current));
   for (const auto& [node, report] : replaced) {
@@ -206,7 +225,7 @@ Result<ForcedRestartPlan> plan_restart(const ClusterConfig& config,
     return make_restart_refusal(
         "none of the remaining nodes is waiting for one. To declare a rollback, omit --without");
   }
-  Result<ForcedRestartPlan> plan = plan_at_latest_version(config, participants);
+  Result<ForcedRestartPlan> plan = plan_at_latest_version(config, participants, options);
   if (!plan) plan.error()->message += describe_quarantine(participants);
   return plan;
 }
