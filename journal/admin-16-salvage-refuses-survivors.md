@@ -28,6 +28,9 @@ Without it, or if
 a log was truncated past the snapshot, the command refuses and says to keep the directory. The first version
 noticed the former only after it had erased entries (`failed_salvage_destroys_survivors.py`, from a tester).
 
+A peer with a stalled disk still answers, so it at first started no range. It now counts as silent while its durable log positions
+lag (`LogLagTracker`). Its own stall report was rejected without code: it comes after 3 s, when the versions may be collected.
+
 ## Cost
 
 Page histories hold 3 to 6 s more of versions. With more than six nodes, a silent node costs about as much as
@@ -39,4 +42,4 @@ a long snapshot until it is replaced. Unmeasured.
 `ForcedRestartTest.EntryThatDependsOnALostOneIsDiscarded` and
 `tests/regressions/salvage_refuses_intact_survivors.py` and `salvage_refuses_restarted_survivor.py`.
 
-`tests/known_issues/salvage_refuses_stalled_survivor.py` shows what remains.
+`salvage_refuses_stalled_survivor.py` covers the stalled disk.

@@ -340,6 +340,13 @@ void StorageNode::dispatch(NodeId sender, T& message) {
     RetiredLog* const log = logs_.find_retired_log(message.slot);
     if (log != nullptr && !logs_.get_wal().is_backlogged()) log->handle(sender, std::move(message));
   }
+  if constexpr (std::same_as<T, SyncReply>) {
+    if (segments_)
+      log_lags_.record_reply(sender, message, get_placement(), segments_->get_applied());
+  } else if constexpr (std::same_as<T, CheckpointReport>) {
+    // A salvage uses only the sender's disk, so SalvageRetention must count it as silent.
+    if (!log_lags_.is_current(sender)) return;
+  }
   if constexpr (Handles<SegmentReplica, T>) {
     if (segments_) segments_->handle(sender, std::move(message));
   }

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "storage/log_lag_tracker.h"
 #include "storage/log_store.h"
 #include "storage/origin_scanner.h"
 #include "storage/page_rollback.h"
@@ -158,6 +159,7 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
   NodeContext context_;
   WriterClocks writer_clocks_;
   ClusterProgress progress_;
+  LogLagTracker log_lags_;
   LogStore logs_;
   PageDatabase database_;
   ReplicaQuarantine quarantine_;

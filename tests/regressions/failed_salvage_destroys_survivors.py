@@ -1,6 +1,6 @@
 """A salvage erases commits from its survivors, and only then finds that it cannot finish.
 
-storage-1 and storage-7 of nine nodes hold every log and segment, and storage-1 stopped 15 s
+storage-1 and storage-7 of nine nodes hold every log and segment, and storage-1 is a copy from 15 s
 earlier. `force-restart` fails. As docs/recovery.md advises, another disk is then brought back:
 storage-4 and storage-7 together held every commit. --control omits the first `force-restart`.
 """
@@ -11,7 +11,7 @@ import subprocess
 import time
 
 from harness import BugFound, Cluster, run_reproduction, start_cluster, wait_until
-from support.survivors import stall_first_survivor
+from support.node_control import copy_directories, kill_named_nodes
 
 WRITER_COUNT = 3
 TOTAL_QUERY = "SELECT sum(total) FROM counters"
@@ -47,11 +47,15 @@ def reproduce_bug(options: argparse.Namespace) -> None:
                        "--writer-threads", 1) as cluster:
         cluster.open_connection().execute("CREATE TABLE counters AS SELECT 0 AS total;"
                                           "CREATE TABLE scans (id float8 UNIQUE, note text)")
+        # The logs are kept for this node, so that only the pages of storage-7 cannot go back.
+        kill_named_nodes(cluster, "storage-8")
         run_updates(cluster, 2)
-        stall_first_survivor(cluster)
+        copy_directories(cluster, ["storage-1"])
         expected_total = run_updates(cluster, 15)
         time.sleep(4)
         cluster.kill_nodes()
+        shutil.rmtree(cluster.data_directory / "storage-1")
+        (options.scratch_directory / "storage-1").rename(cluster.data_directory / "storage-1")
         (cluster.data_directory / "storage-4").rename(options.scratch_directory / "storage-4")
         lost_directories = [cluster.data_directory / f"storage-{number}"
                             for number in (2, 3, 4, 5, 6, 8, 9)]

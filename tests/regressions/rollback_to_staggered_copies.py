@@ -8,23 +8,15 @@ consistent after a forced restart. --control copies all nodes after the commits.
 """
 import argparse
 import shutil
-import signal
 import subprocess
 import time
 from pathlib import Path
 
 from harness import BugFound, Cluster, run_reproduction, start_cluster, wait_until
+from support.node_control import copy_directories
 
 EARLY_NODES = [f"storage-{number}" for number in range(1, 7)]
 LATE_NODES = [f"storage-{number}" for number in range(7, 10)]
-
-
-def copy_directories(cluster: Cluster, names: list[str]) -> None:
-    cluster.signal_nodes(signal.SIGSTOP, *names)
-    time.sleep(0.05)
-    for name in names:
-        shutil.copytree(cluster.data_directory / name, cluster.data_directory.parent / name)
-    cluster.signal_nodes(signal.SIGCONT, *names)
 
 
 def is_writer_up(cluster: Cluster) -> bool:

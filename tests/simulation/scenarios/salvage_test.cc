@@ -105,22 +105,32 @@ TEST_P(RandomSalvageTest, SurvivorsReturnToTheLatestClosedSnapshot) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomSalvageTest, testing::Range(0, 24));
 
-using StaggeredSalvageTest = RandomSalvageTest;
+class StaggeredSalvageTest : public RandomSalvageTest {
+ protected:
+  void expect_salvage(absl::FunctionRef<void()> stop_survivor) {
+    const int received_count = commit_for(random_.draw_duration(3s, 5s));
+    run_for(50ms);
+    stop_survivor();
+    commit_for(15s);
+    crash(get_cluster().get_all_nodes(), CrashKind::kPowerLoss);
+    get_device_conditions(kSurvivor).is_hung = false;
+    ASSERT_EQ(salvage_volume(select_storage({0, 6})), "");
+    run_for(5s);
+    ASSERT_EQ(get_halt_description(get_storage_id(6)), "");
+
+    restart(get_cluster().get_writers());
+    wait_until_ready(get_cluster().get_writers());
+    EXPECT_GE(read_number(kWriterA, kX), received_count);
+    EXPECT_EQ(read_number(kWriterA, kY), read_number(kWriterA, kX));
+  }
+};
 
 TEST_P(StaggeredSalvageTest, LaterSurvivorReturnsToTheTimeOfTheEarlierOne) {
-  const int received_count = commit_for(random_.draw_duration(3s, 5s));
-  run_for(50ms);
-  crash({kSurvivor});
-  commit_for(15s);
-  crash(get_cluster().get_all_nodes(), CrashKind::kPowerLoss);
-  ASSERT_EQ(salvage_volume(select_storage({0, 6})), "");
-  run_for(5s);
-  ASSERT_EQ(get_halt_description(get_storage_id(6)), "");
+  expect_salvage([this] { crash({kSurvivor}); });
+}
 
-  restart(get_cluster().get_writers());
-  wait_until_ready(get_cluster().get_writers());
-  EXPECT_GE(read_number(kWriterA, kX), received_count);
-  EXPECT_EQ(read_number(kWriterA, kY), read_number(kWriterA, kX));
+TEST_P(StaggeredSalvageTest, LaterSurvivorReturnsToTheTimeOfADiskStall) {
+  expect_salvage([this] { get_device_conditions(kSurvivor).is_hung = true; });
 }
 
 // Odd seeds have nine nodes.
