@@ -69,7 +69,7 @@ class ReadView final : public TreeReader {
   // start is still there. The execution then has to be rebased if it writes that page.
   void ignore_later_attempts() { max_change_count_ = start_.undecided_change_count; }
 
-  // Fails with kSerializationFailure if the execution must be restarted.
+  // Fails with kRestartRequested if the execution must be restarted.
   Result<PageHandle> read_page(PageId page) override;
 
   // Returns true if the view certainly has this version, without loading the page. Requires that

@@ -91,7 +91,7 @@ using SearchFilter = std::function<bool(std::string_view key, std::string_view v
 //
 // Any call that returns a Result can suspend the calling fiber. After a failure, the caller rolls
 // back to a savepoint or ends the transaction. A one-shot body must return every failure
-// unchanged, because kSerializationFailure also requests its re-execution.
+// unchanged, because kRestartRequested starts its re-execution.
 class Transaction {
  public:
   virtual ~Transaction() = default;
