@@ -39,14 +39,16 @@ Result<std::optional<RepeatedTime>> find_indexed_repetition(const Repository& re
                                                             SearchDirection direction) {
   const ClockStepIndex index = TRY(read_index(repository));
   std::optional<RepeatedTime> repeated;
-  // The time from which each writer's clock has run without a large step.
+  // The time from which each writer's clock has run without a large step, ignoring the steps
+  // between later times once it has shown `time`.
   std::array<UnixTime, kSlotCount> start_times{};
   for (const auto& [file_number, slot, step] : index.steps) {
-    const UnixTime start_time = std::exchange(start_times.at(slot), step.new_time);
+    const bool has_passed_time = start_times.at(slot) <= time && time <= step.previous_time;
+    if (!has_passed_time || step.new_time <= time) start_times.at(slot) = step.new_time;
     if (file_number < first_number || file_number >= end_number || step.new_time > time) continue;
     if (direction == SearchDirection::kForward) {
       repeated = {file_number, /*is_proven=*/true};
-    } else if (start_time <= time && time <= step.previous_time) {
+    } else if (has_passed_time) {
       return RepeatedTime{file_number, /*is_proven=*/true};
     }
   }

@@ -170,7 +170,9 @@ Phase OccurrenceTracker::add_clock_step(const ArchivedEntry& archived, const Clo
                                         Phase min_phase) {
   Log& log = logs_.at(archived.slot);
   const auto [previous_time, new_time] = step;
-  const UnixTime start_time = std::exchange(log.clock_start_time, new_time);
+  const bool has_passed_time = log.clock_start_time <= time_ && time_ <= previous_time;
+  // A step between two later times must not hide that this clock has shown time_.
+  if (!has_passed_time || new_time <= time_) log.clock_start_time = new_time;
   // Between two epochs, the time advances without a step.
   const bool is_within_epoch = log.ranges.back().last_header.kind == EntryKind::kCommit;
   if (is_within_epoch && previous_time > 0 && previous_time < new_time &&
@@ -180,7 +182,6 @@ Phase OccurrenceTracker::add_clock_step(const ArchivedEntry& archived, const Clo
   // A writer can apply later commits before it logs a step. Their phase proves a step back only at
   // the start of an epoch, where previous_time may be unknown or outdated.
   if (new_time > time_ || (is_within_epoch && previous_time < time_)) return min_phase;
-  const bool has_passed_time = start_time <= time_ && time_ <= previous_time;
   if (!has_passed_time && min_phase % 2 == 0) return min_phase;
 
   // Each writer logs a step that all have made.

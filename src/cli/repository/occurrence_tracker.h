@@ -53,7 +53,7 @@ class OccurrenceTracker {
     // In ascending order, from phase 0.
     std::vector<EntryRange> ranges;
     EntryTimes last_commit;
-    // The new time of its last clock step.
+    // The new time of its last clock step, except for steps between later times after time_.
     UnixTime clock_start_time = 0;
     // Those near the restore time.
     std::vector<ClockStep> forward_steps;

@@ -199,6 +199,15 @@ TEST_F(ClockStepTest, LoggedStepBeforeTheBackupCountsOnlyIfTheClockShowedTheTime
   EXPECT_THAT(get_restore_error(5005 * kSecond), HasSubstr("is ambiguous"));
 }
 
+TEST_F(ClockStepTest, StepBetweenLaterTimesDoesNotHideAnOccurrenceBeforeTheBackup) {
+  add_clock_step(0, {101 * kSecond, 5000 * kSecond});
+  add_clock_step(0, {5010 * kSecond, 5020 * kSecond});
+  add_clock_step(0, {5030 * kSecond, 111 * kSecond});
+  write_backup_at(120);
+  write_log_file(6000 * kSecond);
+  EXPECT_THAT(get_restore_error(5005 * kSecond), HasSubstr("is ambiguous"));
+}
+
 TEST_F(ClockStepTest, TimeBeforeAllWritersFollowedAForwardStepIsReported) {
   constexpr UnixTime kStepTime = 110 * kSecond;
   add_entry(1, 100 * kSecond);
