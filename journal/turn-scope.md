@@ -26,6 +26,16 @@ Each row adds to the one above. The figures are commits/s.
 
 TPC-C had 990, 790 and 500 commits/s with 3, 10 and 30 clients per warehouse, and now has 1,040, 1,930 and 1,920.
 
+On 32 idle cores with zones 1 ms apart, three alternating runs of 4 to 6 s each passed the data check:
+
+| Load | `98218b5b`: per second | p99 ms | `5e616a27`: per second | p99 ms |
+|---|---|---|---|---|
+| `services`, scale 10, closed loop of 900 | 876; 944; 942 | 1,696; 1,548; 1,565 | 3,996; 4,854; 4,447 | 1,450; 1,286; 1,434 |
+| TPC-C new orders, 6 warehouses, 180 clients | 265; 242; 266 | 717; 627; 522 | 750; 761; 763 | 241; 236; 254 |
+| `hot-rows`, offered 2,000/s | 1,994; 1,989; 1,992 | 67; 63; 52 | 1,992; 1,992; 1,991 | 69; 73; 47 |
+
+The share of `services` with `40001` fell from 21 to 15%.
+
 ## What was not kept
 
 | Option | Result |
@@ -37,7 +47,7 @@ TPC-C had 990, 790 and 500 commits/s with 3, 10 and 30 clients per warehouse, an
 
 ## Limits
 
-- **Indexes on `updated_at`.** Most of the remaining wait is for the erasure of an entry in another writer's range. Without those
+- **Indexes on `updated_at`.** At `5e616a27`, most of the remaining wait was for the erasure of an entry in another writer's range. Without those
   indexes, 9,000/s hold at a p99 of 35 ms with 3.4% `40001`, and closed loops with the options above reached about 20,000/s.
 - **One row commits about 220 interactive transactions per second.** A turn has two storage rounds and the client's round trips.
   Under `READ COMMITTED` it also has a `sync_logs` round for each statement up to the first write. Starting the turn after those
