@@ -66,10 +66,20 @@ related bug. The confirmed open bugs are the [known issues](../docs/known-issues
 - A copied repository shares the original's archive hold, so a stopped archiver of one can get a reported gap.
 - The keys of one index share 16,384 markers, so a child insert can get a needless `40001`.
 - A step of a restore has a timeout of 5 minutes, so it needs about 1 to 3 MB/s. Two scan timeouts of 160 s can end a backup.
+- A dependency passes the check of a cold start if the shorter log has an unchosen entry of an earlier epoch at its index, or if
+  only a late retired node holds the dependent entry.
+- After a declared rollback, a node that first meets a discarded disk which has excluded it refuses all peers until it
+  restarts without its `generations` file.
+- After read errors on all replicas, the nodes need a restart. A running node could try its unreadable files again.
+- The archiver and `force-restart` do not read the cold logs. A page copy still scans every segment of its node, and a node with
+  64 unfilled gaps stops voting.
+- With more than six nodes, a returning node reads up to `log_retention_mb` before it votes.
+- A load of random keys into an uncached sharded index does not overlap its page fetches.
+- The reservation of a lost lock guard's leaf has no test, because its only symptom is a stall.
 
 ## Tests
 
-- `BulkPlacementTest.LoadersOnThreeWriters*` exceeds its counts of attempts with 6 of the seeds 0 to 59. Every batch commits,
+- `BulkPlacementTest.LoadersOnThreeWriters*` exceeds its counts of attempts with about 15% of its seeds. Every batch commits,
   and its default seed passes. See [bulk loading](bulk-loading.md).
 - `--cache-lag-ms` delays reads by only about 5 ms, because a writer then follows the log replicas. Tests with it are weaker than they seem.
 - The page oracle unites the horizons of all writers, so under faults it can miss a needless `72000` of one of them.
