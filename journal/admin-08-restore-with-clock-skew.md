@@ -40,3 +40,9 @@ clock read for each timestamp and each `sync_logs` request, and two for each ent
 
 `tests/regressions/restore_by_time_omits_commits_with_clock_skew.py` and `restore_with_clocks_over_10_s_apart.py`,
 `HybridClockTest`, `ReferenceClocksTest`, `WriterClocksTest`.
+
+## Delayed requests
+
+A writer with a wrong system clock took each storage time as read when it had sent the request. Once its time could no longer go
+back, every delayed request advanced it, by 20 ms under load, and the other writers followed. Restores then reported those
+steps: `restore_with_clocks_over_10_s_apart.py` failed 5 of 6 runs. The time now counts as read when the reply arrives, and 13 of 13 passed.

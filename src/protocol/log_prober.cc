@@ -48,8 +48,8 @@ void LogProber::follow_clocks(NodeId sender, const SyncReply& reply, const Round
   if (round.checks_history) {
     std::optional<WallTime> time;
     if (reply.reference_time != 0) time.emplace(Duration(reply.reference_time));
-    reference_clocks_.record_time(sender, time, round.start_time);
     const MonotonicTime now = context_.get_time();
+    reference_clocks_.record_time(sender, time, round.start_time, now);
     if (const auto median =
             reference_clocks_.find_median_time(loop.get_system_time(), loop.get_wall_time(), now)) {
       loop.set_reference_time(*median, now);

@@ -21,7 +21,11 @@ inline WallTime select_closest_median(std::vector<WallTime> times, WallTime pref
 class ReferenceClocks {
  public:
   // time is the answer to a request of request_time. Without one, node supports the system time.
-  void record_time(NodeId node, std::optional<WallTime> time, MonotonicTime request_time) {
+  // It counts as read at reply_time: if the delay of a request advanced this writer's clock, every
+  // other writer would follow that step.
+  void record_time(NodeId node, std::optional<WallTime> time, MonotonicTime request_time,
+                   MonotonicTime reply_time) {
+    if (time) *time -= reply_time - request_time;
     readings_[node] = {time, request_time};
   }
 
