@@ -81,7 +81,9 @@ TEST_F(NestedStatementTest, ScanPermitsReadsButAWritePermitsNoTable) {
 TEST_F(NestedStatementTest, RecursionIsBounded) {
   constexpr std::string_view kCall = "SELECT run_nested(current_setting('app.sql'), 0)";
   // A deep expression in each statement reaches the limit of the stack before that of the depth.
-  for (const int operand_count : {0, 900}) {
+  // AddressSanitizer makes each stack frame several times as large.
+  constexpr int kDeepOperandCount = __has_feature(address_sanitizer) != 0 ? 300 : 900;
+  for (const int operand_count : {0, kDeepOperandCount}) {
     std::string sql(kCall);
     for (int index = 0; index < operand_count; ++index) {
       sql += " + 1";
