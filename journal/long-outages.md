@@ -53,3 +53,10 @@ with more than six nodes. With 12, the slowest commit in the same test took 2.0 
 In the last run, eight processes saturated the four cores during the backfill, and the p99 rose to 3.2 s for 17 s.
 A backfill has one request in flight per log, but no rate limit, and does not yield to commits.
 A page copy still has one source and one request in flight.
+
+## Reads while replicas catch up
+
+The new T1 let a third and fourth replica get a gap after only `log_retention_mb`, if the cold logs were small. When the last two
+complete replicas then failed, reads stopped for 54 s, although the previous release served them. So unless the cold logs can
+hold `max_log_bytes`, a node applies the old T1 until its logs are halfway to that limit. Beyond it, commits still come first.
+`reads_fail_while_all_replicas_catch_up.py` failed 5 of 5 runs without this.

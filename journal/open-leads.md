@@ -53,6 +53,7 @@ related bug. The confirmed open bugs are the [known issues](../docs/known-issues
 | Upgrades | One invalid view of 0.1.0 makes `pg_dump` fail. A `regnamespace` literal that names a dropped schema ends `verify --tables` |
 | Clients | psql's `\da`, `\do`, `\dd`, `\dc`, `\dF` and `\sf`, JDBC's `getFunctions`, and `pg_dump -n '*'` fail with errors |
 | Portals | Execute in a failed block gives `34000` instead of `25P02`. The side effects of a `WITH HOLD` cursor precede deferred foreign key checks |
+| Schema | After a write under `READ COMMITTED`, an `INSERT` committed a domain default that `ALTER DOMAIN` had replaced |
 | Sequences | `setval(s, greatest(currval(s), max(id)))` can get `0A000` |
 | Backups | If `ALTER DOMAIN` makes a view's composite literal or a cast in a `CHECK` invalid, a logical restore loads every row but reports that statement |
 | Portals | `FETCH` from a bound but unexecuted `RETURNING` portal is described as `NoData`, or gets `0A000` |

@@ -20,6 +20,19 @@ bool have_same_logs(const Placement& placement, NodeId first, NodeId second) {
   });
 }
 
+// Returns the entries that four of `holdings` include.
+Snapshot get_entries_of_quorum(const std::array<Snapshot, kReplicaCount>& holdings) {
+  Snapshot entries;
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    std::array<LogIndex, kReplicaCount> indexes{};
+    std::ranges::transform(holdings, indexes.begin(),
+                           [&](const Snapshot& held) { return held[slot]; });
+    std::ranges::sort(indexes, std::ranges::greater());
+    entries[slot] = indexes.at(kQuorum - 1);
+  }
+  return entries;
+}
+
 }  // namespace
 
 void ClusterProgress::handle_membership_change() {
@@ -79,15 +92,28 @@ Snapshot ClusterProgress::get_droppable_entries(SegmentId segment) const {
                ? report->second.checkpointed
                : Snapshot();
   });
-  Snapshot droppable;
-  for (Slot slot = 0; slot < kSlotCount; ++slot) {
-    std::array<LogIndex, kReplicaCount> indexes{};
-    std::ranges::transform(holdings, indexes.begin(),
-                           [&](const Snapshot& held) { return held[slot]; });
-    std::ranges::sort(indexes, std::ranges::greater());
-    droppable[slot] = indexes.at(kQuorum - 1);
+  return get_entries_of_quorum(holdings);
+}
+
+Snapshot ClusterProgress::get_redundant_entries() const {
+  Snapshot redundant = make_unbounded_snapshot();
+  for (const SegmentId segment : representative_segments_) {
+    const ReplicaSet& replicas = context_.get_placement().get_segment_replicas(segment);
+    std::array<Snapshot, kReplicaCount> holdings;
+    std::ranges::transform(replicas, holdings.begin(), [&](NodeId node) {
+      const auto report = reports_.find(node);
+      if (report == reports_.end()) return Snapshot();
+      Snapshot held = report->second.checkpointed;
+      for (const SegmentHolding& holding : report->second.incomplete_segments) {
+        held.intersect(holding.held);
+      }
+      return held;
+    });
+    Snapshot entries = get_entries_of_quorum(holdings);
+    entries.unite(get_consumed_entries(replicas));
+    redundant.intersect(entries);
   }
-  return droppable;
+  return redundant;
 }
 
 Snapshot ClusterProgress::get_consumed_entries() const {

@@ -40,6 +40,8 @@ class ClusterProgress {
 
   // Returns the entries that T1 permits dropping.
   [[nodiscard]] Snapshot get_droppable_entries() const;
+  // Returns the entries whose removal gives no third replica of a segment a gap.
+  [[nodiscard]] Snapshot get_redundant_entries() const;
 
   // Returns the entries that no replica, learner or archiver will read any more.
   [[nodiscard]] Snapshot get_consumed_entries() const;

@@ -399,6 +399,11 @@ void LogStore::truncate_logs(const Checkpoint& checkpoint) {
   // stalled must not fill the logs, though.
   if (get_bytes() <= std::midpoint(options_.log_retention_bytes, options_.max_log_bytes)) {
     permitted.intersect(get_indexes(checkpoint.logs));
+    // A replica serves no reads during a page copy, so memory stands in for small cold logs.
+    const std::uint64_t cold_bytes = cold_logs_.accepts_entries() ? cold_logs_.get_capacity() : 0;
+    if (cold_bytes < options_.min_cold_log_bytes) {
+      permitted.intersect(progress_.get_redundant_entries());
+    }
   }
   // A salvage may have to discard the entries after the closed snapshot (R5).
   Snapshot closed = checkpoint.closed_snapshot;

@@ -26,6 +26,10 @@ struct StorageOptions {
   // must be above log_retention_bytes.
   std::size_t max_log_bytes = std::size_t{1024} << 20U;
 
+  // While the cold logs have less space than this, entries stay in memory for longer if their
+  // removal would give a third replica a gap.
+  std::uint64_t min_cold_log_bytes = max_log_bytes;
+
   // A node that has this many gaps in a segment skips no further entries until one is filled.
   std::size_t max_gap_count = 64;
 

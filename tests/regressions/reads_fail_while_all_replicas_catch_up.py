@@ -21,7 +21,7 @@ ZONE_A, ZONE_B, ZONE_C = ([f"storage-{number}", f"storage-{number + 3}"] for num
 def run_outage(cluster: Cluster, names: list[str], missed_mb: int) -> None:
     kill_named_nodes(cluster, *names)
     insert_random_scans(cluster, missed_mb)
-    # No error at the timeout: a fix may keep these entries in memory.
+    # No error at the timeout: the nodes may keep these entries in memory.
     wait_until(lambda: max(get_storage_metric(cluster, "log_bytes")) <= LOG_RETENTION_MIB << 20, 8)
     applied_count = max(get_storage_metric(cluster, "applied_entries"))
     start_named_nodes(cluster, *names)

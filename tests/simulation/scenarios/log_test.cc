@@ -291,6 +291,7 @@ TEST_F(LogTest, RestartingReplicasStopAskingAPeerThatHasGoneDown) {
 class TruncationTest : public LogTest {
   void adjust_options(ClusterOptions& options) override {
     options.storage.log_retention_bytes = 1;
+    options.storage.min_cold_log_bytes = 0;
     options.storage.wal_file_bytes = kDiskBlockBytes;
     options.storage.silent_writer_timeout = 5s;
   }

@@ -20,6 +20,8 @@ class LongOutageTest : public Scenario {
   void adjust_options(ClusterOptions& options) override {
     options.storage.log_retention_bytes = 1;
     options.storage.max_log_bytes = kMaxLogBytes;
+    // Every entry is dropped as soon as T1 permits.
+    options.storage.min_cold_log_bytes = 0;
     options.storage.wal_file_bytes = 2 * kDiskBlockBytes;
     options.storage.transfer_bytes = 2000;
   }
