@@ -27,8 +27,20 @@ never missed, and a query that has failed once waits for its round during the ne
 Validation stands in for the waits of PostgreSQL, so a read stays validated wherever PostgreSQL could have blocked its writer.
 The first list had only locking clauses and tables that are read `FOR SHARE`. That would have reopened
 [a fixed bug](new-do-nothing-passes-delete-before-search.md) for a plain `SELECT`: delete a pending mark, read the jobs, and miss the job
-whose producer found the mark. So `DO NOTHING` and the erasure of a unique key set the marker too, and every read after a `DELETE` is
-validated, because a failed `INSERT` leaves no marker. Markers are permanent, so old tables drift towards the earlier behaviour.
+whose producer found the mark. So `DO NOTHING` sets the marker too, and every read after a `DELETE` is
+validated. Markers are permanent, so old tables drift towards the earlier behaviour.
+
+That list still gave wrong answers:
+
+| Missed wait | Fix | Rejected |
+|---|---|---|
+| An `INSERT` that gets `23505` waits for an `UPDATE` of the row ([test](../tests/regressions/failed_insert_passes_updated_mark.py)) | It sets the marker, in a separate transaction before the error is sent. So does a `DO NOTHING` that inserts nothing | Setting it at the commit, which may never come. Validating after every `UPDATE`, which fails the invoicing run |
+| An `INSERT` that is rolled back waits for another of its key | Reads after the insertion of a client-chosen unique key are validated again. This replaces the markers of erased keys | A marker at the rollback, which can follow the other commit |
+| A row lock that `ROLLBACK TO` releases | A buffering transaction block sets the marker | Keeping the lock |
+| `TRUNCATE` and `DROP` wait for a reader ([test](../tests/regressions/truncate_passes_open_reader.py)) | The reader validates an empty guard tree of the table, which each schema change marks. The guards of views had become plain reads too | A check at the placement: it misses large transactions, and a change that is applied between the placement and the append |
+
+A separate marker would fail its own transaction's earlier plain reads, so those become validated ones if their leaves are unchanged.
+A successful write or lock of a transaction that then rolls back still sets no marker. It would have to precede the statement's result, on every table.
 
 ## Moving the snapshot
 

@@ -177,6 +177,10 @@ class PageTransaction final : public Transaction, private PageSource {
     has_yielded_ = original.has_yielded_;
   }
 
+  Result<void> commit_shared_lock_markers(TransactionServices& services) {
+    return shared_lock_markers_.commit_markers(services, *this);
+  }
+
   // Removes all writes, locks and savepoints.
   void discard_writes();
 

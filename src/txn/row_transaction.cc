@@ -102,8 +102,27 @@ std::unique_ptr<Transaction> RowTransaction::copy_snapshot() {
                                            Visibility::kCommitted, pages_->get_view().get_start());
 }
 
+Result<void> RowTransaction::commit_shared_lock_markers() {
+  if (!TRY(shared_lock_markers_.has_unmarked_lock(*pages_))) return {};
+  // The new markers would fail the commit of this transaction if it had plain reads.
+  validates_later_reads_ = true;
+  plain_query_.reset();
+  if (is_buffering_) {
+    for (KeyRead& read : get_reads()) {
+      if (!read.is_plain || !read.has_same_leaves(pages_->get_view())) continue;
+      read.is_plain = false;
+      read.mode = ReadMode::kValidated;
+    }
+    if (std::ranges::none_of(get_reads(), &KeyRead::is_plain))
+      shared_lock_markers_.clear_required_writes();
+  }
+  return shared_lock_markers_.commit_markers(
+      services_, *pages_, /*may_fail_target=*/is_buffering_ || has_duplicate_key_);
+}
+
 Result<void> RowTransaction::confirm_statement() {
   const MonitorScope lock = services_.writer.acquire_lock();
+  TRY(commit_shared_lock_markers());
   // The caller of an untracked scan accounts for missed writes only if it commits.
   TRY(confirm_reads(first_read_of_statement_, ReadMode::kUntracked));
   if (statement_count_ > 1 && pages_->validates_all_reads() && !options_.is_serializable) {
@@ -293,7 +312,9 @@ KeyRead RowTransaction::make_read(TreeId tree, KeyRead::Kind kind, ReadMode mode
   has_row_lock_ |= mode > ReadMode::kSnapshot;
   validates_later_reads_ |= mode == ReadMode::kExclusive;
   // The lookups of a writing statement are checks of constraints, or find rows that it changes.
+  // kPresence reads include the guards of the relations that the statement uses.
   const bool is_plain = plain_query_ && mode == ReadMode::kSnapshot &&
+                        kind != KeyRead::Kind::kPresence &&
                         (statement_kind_ == StatementKind::kRead || kind == KeyRead::Kind::kRange);
   const bool is_lock = mode == ReadMode::kExclusive ||
                        (mode == ReadMode::kValidated && kind == KeyRead::Kind::kValue);
@@ -341,7 +362,11 @@ Result<std::optional<std::string_view>> RowTransaction::get(TreeId tree, std::st
 
 Result<bool> RowTransaction::contains(TreeId tree, std::string_view key, ReadMode mode) {
   TRY(enforce_limits());
-  return TRY(read_key(make_read(tree, KeyRead::Kind::kPresence, mode), key)).has_value();
+  const bool had_row_lock = has_row_lock_;
+  KeyRead read = make_read(tree, KeyRead::Kind::kPresence, mode);
+  // The empty key of a guard tree is no row.
+  if (key.empty()) has_row_lock_ = had_row_lock;
+  return TRY(read_key(std::move(read), key)).has_value();
 }
 
 std::unique_ptr<Cursor> RowTransaction::scan(TreeId tree, KeyRange range, ScanDirection direction,
@@ -388,6 +413,8 @@ Result<bool> RowTransaction::write_if(KeyRead read, std::string_view key,
 }
 
 Result<bool> RowTransaction::insert(TreeId tree, std::string_view key, std::string_view value) {
+  // A concurrent insertion of key that is rolled back sets no marker.
+  validates_later_reads_ = true;
   return insert_key(tree, key, value, kFail);
 }
 
@@ -398,7 +425,8 @@ Result<bool> RowTransaction::insert_generated(TreeId tree, std::string_view key,
 
 Result<bool> RowTransaction::insert_derived(TreeId tree, std::string_view key,
                                             std::string_view value) {
-  shared_lock_markers_.record_write(tree);
+  // As in insert. Only the entry of a unique index has a value.
+  validates_later_reads_ |= !value.empty();
   return insert_key(tree, key, value, kIgnore);
 }
 
@@ -411,9 +439,11 @@ Result<bool> RowTransaction::insert_key(TreeId tree, std::string_view key, std::
     reads_.end_read();
     return pages_->insert(tree, key, value);
   }
-  return write_if(
+  const bool is_inserted = TRY(write_if(
       {.tree = tree, .kind = KeyRead::Kind::kPresence, .on_leaf_conflict = on_leaf_conflict}, key,
-      /*expects_key=*/false, value);
+      /*expects_key=*/false, value));
+  has_duplicate_key_ |= !is_inserted;
+  return is_inserted;
 }
 
 Result<void> RowTransaction::put(TreeId tree, std::string_view key, std::string_view value) {
@@ -569,6 +599,9 @@ void RowTransaction::roll_back_to(SavepointId savepoint) {
     });
   }
   for (KeyRead& read : reads_.get_reads_from(target.first_read_number)) {
+    // PostgreSQL would have waited for this row lock, of which the commit shows nothing else.
+    if (read.mode == ReadMode::kExclusive && read.kind != KeyRead::Kind::kPresence)
+      shared_lock_markers_.record_lock(read.tree, RowLockKind::kShare);
     if (read.mode == ReadMode::kExclusive) read.mode = ReadMode::kSnapshot;
     read.on_leaf_conflict = kIgnore;
     read.is_written = false;

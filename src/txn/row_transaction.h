@@ -168,6 +168,8 @@ class RowTransaction final : public Transaction {
   void take_snapshot(bool is_strong);
   Result<void> renew_snapshot();
   Result<void> finish_statement();
+  // Sets the markers at once, for a result on which the client can act without a commit.
+  Result<void> commit_shared_lock_markers();
 
   [[nodiscard]] bool is_logging();
   [[nodiscard]] bool reads_buffer() const {
@@ -239,8 +241,10 @@ class RowTransaction final : public Transaction {
   bool has_statement_snapshot_ = false;
   std::optional<PlainQuery> plain_query_;
   // It holds a lock for which PostgreSQL may block others without a trace here, so no later read is
-  // plain: that of a locking clause, an erased key or a schema change.
+  // plain: that of a locking clause, an erased key, a client-chosen key or a schema change.
   bool validates_later_reads_ = false;
+  // An insertion has found its key.
+  bool has_duplicate_key_ = false;
   // Set while the kSkipping reads of such a statement are unconfirmed.
   SyncPointRef statement_point_;
   MonotonicTime last_confirmation_time_;

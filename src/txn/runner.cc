@@ -173,6 +173,11 @@ Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& optio
       transaction->get_view().needs_restart()) {
     writer_.get_monitor().hold();
   }
+  if (!result && depends_on_data(result)) {
+    // The client can act on a unique violation, although nothing commits (W15).
+    Result<void> marker_result = transaction->commit_shared_lock_markers(services_);
+    if (!marker_result) result = std::move(marker_result);
+  }
   if (transaction->is_long()) retry_state.kind = TurnKind::kExclusive;
   if (transaction->get_view().needs_restart()) return Outcome{.kind = Outcome::Kind::kRestarted};
 

@@ -31,7 +31,7 @@ Result<void> set_marker(PageTransaction& transaction, TreeId tree) {
 }  // namespace
 
 void SharedLockMarkers::record_lock(TreeId tree, RowLockKind kind) {
-  if (kind != RowLockKind::kShare && kind != RowLockKind::kUniqueErase) return;
+  if (kind != RowLockKind::kShare) return;
   if (std::ranges::count(locked_trees_, tree) == 0) locked_trees_.push_back(tree);
 }
 
@@ -42,6 +42,13 @@ void SharedLockMarkers::record_write(TreeId tree) {
 Result<bool> SharedLockMarkers::has_marked_write(ReadView& view) {
   for (; unmarked_count_ < written_trees_.size(); ++unmarked_count_) {
     if (TRY(has_marker(view, written_trees_[unmarked_count_]))) return true;
+  }
+  return false;
+}
+
+Result<bool> SharedLockMarkers::has_unmarked_lock(PageTransaction& target) const {
+  for (const TreeId tree : locked_trees_) {
+    if (!target.has_allocated(tree) && !TRY(has_marker(target.get_view(), tree))) return true;
   }
   return false;
 }
@@ -58,11 +65,12 @@ Result<bool> SharedLockMarkers::add_to_attempt(PageTransaction& target) {
 }
 
 Result<void> SharedLockMarkers::commit_markers(TransactionServices& services,
-                                               PageTransaction& target) {
+                                               PageTransaction& target, bool may_fail_target) {
   for (const TreeId tree : std::exchange(locked_trees_, {})) {
     if (target.has_allocated(tree) || TRY(has_marker(target.get_view(), tree))) continue;
     // The separate transaction would fail the validation of target.
-    if (std::ranges::count(std::span(written_trees_).first(required_count_), tree) > 0) {
+    if (!may_fail_target &&
+        std::ranges::count(std::span(written_trees_).first(required_count_), tree) > 0) {
       locked_trees_.push_back(tree);
       continue;
     }

@@ -152,6 +152,7 @@ Result<void> RandomStatements::insert_row(const TreeKey& key, const std::string&
   };
   model_.check_read(key.tree, /*is_range=*/false, ReadMode::kSnapshot, query,
                     fmt::format("{}", is_inserted));
+  model_.record_insert_attempt();
   if (!is_inserted) return {};
   model_.record_write(key, value);
   return transaction_.write_derived(get_index_tree(key.tree), make_index_key(key.key, value), "");

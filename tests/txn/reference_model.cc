@@ -28,7 +28,7 @@ void ModelTransaction::begin_statement(StatementKind kind) {
   }
   ++statement_count_;
   statement_kind_ = kind;
-  follows_erase_ = has_erased_;
+  follows_key_change_ = has_changed_key_;
   has_writing_statement_ |= kind != StatementKind::kRead;
   has_locking_statement_ |= kind == StatementKind::kLocking;
 }
@@ -37,7 +37,8 @@ void ModelTransaction::check_read(TreeId tree, bool is_range, ReadMode mode, Que
                                   const std::string& result) {
   const bool is_later = statement_count_ > 1;
   const bool follows_write = isolation_ == Isolation::kReadCommitted && is_later;
-  const bool is_plain = !follows_erase_ && (is_range || statement_kind_ == StatementKind::kRead);
+  const bool is_plain =
+      !follows_key_change_ && (is_range || statement_kind_ == StatementKind::kRead);
   const Read& read = reads_.emplace_back(
       Read{.matches_version =
                [&history = history_, query = std::move(query), writes = changes_.writes,
@@ -62,11 +63,12 @@ void ModelTransaction::check_read(TreeId tree, bool is_range, ReadMode mode, Que
 void ModelTransaction::record_lock(const TreeKey& key) {
   changes_.locked_keys.insert(key);
   checked_trees_.insert(key.tree);
+  locked_trees_.insert(key.tree);
 }
 
 void ModelTransaction::record_write(const TreeKey& key, std::optional<std::string> value) {
   record_lock(key);
-  has_erased_ |= !value;
+  has_changed_key_ |= !value;
   changes_.writes[key] = std::move(value);
 }
 
@@ -86,10 +88,8 @@ void ModelTransaction::check_commit() {
     EXPECT_FALSE(read.is_validated) << "a validated read has changed";
     EXPECT_TRUE(read.matches_version(read.statement_version)) << "a stale read has committed";
   }
-  Version version{apply_writes(history_.back().entries, changes_.writes), changes_.locked_keys, {}};
-  for (const TreeKey& key : changes_.locked_keys) {
-    version.used_trees.insert(key.tree);
-  }
+  Version version{apply_writes(history_.back().entries, changes_.writes), changes_.locked_keys,
+                  locked_trees_};
   history_.push_back(std::move(version));
 }
 

@@ -40,6 +40,7 @@ class ModelTransaction {
   void check_read(TreeId tree, bool is_range, ReadMode mode, Query query,
                   const std::string& result);
   void record_lock(const TreeKey& key);
+  void record_insert_attempt() { has_changed_key_ = true; }
   // value is absent for an erase.
   void record_write(const TreeKey& key, std::optional<std::string> value);
 
@@ -82,14 +83,16 @@ class ModelTransaction {
   StatementKind statement_kind_ = StatementKind::kRead;
   bool has_writing_statement_ = false;
   bool has_locking_statement_ = false;
-  bool has_erased_ = false;
+  bool has_changed_key_ = false;
   // That was so before the current statement.
-  bool follows_erase_ = false;
+  bool follows_key_change_ = false;
   Changes changes_;
   std::vector<Changes> savepoints_;
   std::vector<Read> reads_;
   // The trees in which another transaction's change may fail this one.
   std::set<TreeId> checked_trees_;
+  // A rollback keeps these, because it sets their shared lock markers.
+  std::set<TreeId> locked_trees_;
 };
 
 }  // namespace quorate::reference

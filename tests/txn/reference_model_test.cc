@@ -13,6 +13,8 @@ namespace {
 constexpr std::size_t kClientCount = 3;
 constexpr std::size_t kStepCount = 600;
 constexpr std::size_t kSeedsPerTest = 10;
+// Few seeds have an outdated commit, so a test continues until it has seen one.
+constexpr std::size_t kMaxSeedsPerTest = 100;
 
 struct OutcomeCounts {
   std::size_t commit_count = 0;
@@ -159,7 +161,8 @@ INSTANTIATE_TEST_SUITE_P(Seeds, ReferenceModelTest, testing::Range<std::size_t>(
 
 TEST_P(ReferenceModelTest, ResultsAndOutcomesAreThoseOfTheModel) {
   OutcomeCounts counts;
-  for (std::size_t index = 0; index < kSeedsPerTest && !HasFailure(); ++index) {
+  for (std::size_t index = 0; index < kMaxSeedsPerTest && !HasFailure(); ++index) {
+    if (index >= kSeedsPerTest && counts.outdated_commit_count > 0) break;
     const std::uint64_t seed = GetParam() * kSeedsPerTest + index;
     SCOPED_TRACE(fmt::format("seed {}", seed));
     RandomRun(seed, counts).run_steps();

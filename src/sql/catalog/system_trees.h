@@ -20,8 +20,10 @@ inline constexpr TreeId kDropGuardTree = get_system_tree(6);
 // Always empty. See sql/catalog/relation_uses.h.
 inline constexpr std::uint64_t kFirstViewGuardTreeIndex = 512;
 inline constexpr std::uint64_t kViewGuardTreeCount = 256;
+inline constexpr std::uint64_t kFirstTableGuardTreeIndex = std::uint64_t{1} << 31U;
+inline constexpr std::uint64_t kTableGuardTreeCount = std::uint64_t{1} << 31U;
 
-// The system trees from this index on record the outcomes of transactions.
+// The system trees from this index up to the table guards record the outcomes of transactions.
 inline constexpr std::uint64_t kFirstOutcomeTreeIndex = 1024;
 
 // The entry of kSequenceTree that shows an open change of the sequence with counter_key.

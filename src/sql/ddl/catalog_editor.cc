@@ -220,6 +220,7 @@ Result<void> CatalogEditor::write_object(ObjectId id, std::shared_ptr<const Cata
   transaction.mark_schema_change(kCatalogTree);
   if (const auto* old_table = get_catalog().find_object<TableSchema>(id)) {
     mark_table_change(transaction, *old_table);
+    transaction.mark_schema_change(get_table_guard_tree(id));
     context_->used_trees.record_alteration(id);
   }
   if (get_catalog().find_object<ViewSchema>(id) != nullptr) TRY(lock_view_guard(transaction, id));

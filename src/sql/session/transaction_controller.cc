@@ -195,8 +195,15 @@ Result<void> TransactionController::record_plan(const Plan& plan) {
     // The commit validates it if it validates the rows of this statement.
     guard_mode = ReadMode::kSnapshot;
   }
+  const bool reads_table_guards =
+      is_interactive() && state_.execution.has_writing_statement && get_options().is_read_committed;
   for (const RelationAccess& access : plan.accesses) {
-    if (is_read(access)) TRY(record_relation_read(context_, access.id, guard_mode));
+    if (!is_read(access)) continue;
+    // The commit does not validate the rows that the first writing statement copies.
+    const bool is_source = reads_table_guards && plan.is_modifying &&
+                           access.command == QueryCommand::kSelect && !skips_locked_rows(plan);
+    TRY(record_relation_read(context_, access.id, is_source ? ReadMode::kValidated : guard_mode,
+                             reads_table_guards));
   }
   return {};
 }

@@ -56,6 +56,13 @@ bool has_key_from_sequence(const StatementContext& context, const TableSchema& t
                              });
 }
 
+// In PostgreSQL, a unique check waits for a transaction that has changed the existing row.
+void record_duplicate_key(StatementContext& context, const TableSchema& table,
+                          std::string_view row_key) {
+  context.transaction->record_row_lock(table.get_clustered_index().tree, row_key,
+                                       RowLockKind::kShare);
+}
+
 // Consumes one field of an old row, and frees its overflow value.
 Result<void> discard_field(StatementContext& context, const TableSchema& table,
                            std::string_view& fields) {
@@ -328,6 +335,7 @@ Result<void> TableWriter::insert_encoded_row(StatementContext& context,
                        : transaction.insert(index.tree, row_key_, row_value_))) {
     return {};
   }
+  record_duplicate_key(context, *table_, row_key_);
   return make_unique_violation(context, *table_, index,
                                TRY(get_encoder(index).describe_key(context, row)));
 }
@@ -342,6 +350,7 @@ Result<void> TableWriter::add_to_index(StatementContext& context, const IndexSch
                             : replace_index_entry(context, *table_, index, {index_key_, *value}))) {
     return {};
   }
+  record_duplicate_key(context, *table_, row_key_);
   return make_unique_violation(context, *table_, index,
                                TRY(get_encoder(index).describe_key(context, row)));
 }

@@ -79,6 +79,9 @@ TEST_F(StatementSnapshotTest, ReadIsValidatedIfPostgresWouldHaveBlockedItsWriter
            {"ALTER TABLE notes ADD body text;", ""},
            {kUpdate, "SELECT FROM accounts WHERE id = 1 FOR SHARE;"},
            {kUpdate, "BEGIN; SELECT FROM accounts WHERE id = 1 FOR SHARE;"},
+           {kUpdate,
+            "BEGIN; SAVEPOINT before_lock; SELECT FROM accounts WHERE id = 1 FOR UPDATE;"
+            "ROLLBACK TO before_lock;"},
            {kUpdate, "INSERT INTO accounts VALUES (1) ON CONFLICT DO NOTHING;"},
            {"INSERT INTO accounts VALUES (0, 0, 'a');",
             "INSERT INTO accounts VALUES (3000, 0, 'a'); DELETE FROM accounts WHERE id = 3000;"}}) {
@@ -100,6 +103,67 @@ TEST_F(StatementSnapshotTest, OwnFirstSharedLockDoesNotFailAnEarlierPlainRead) {
                            kRead, ending));
     EXPECT_EQ(commit(), "COMMIT") << ending;
   }
+}
+
+TEST_F(StatementSnapshotTest, ReadIsValidatedAfterAnInsertThatCommitsNothing) {
+  for (const auto& [lock, insert] : std::vector<std::pair<std::string_view, std::string_view>>{
+           {kUpdate, "INSERT INTO accounts VALUES (1);"},
+           {kUpdate, "INSERT INTO accounts VALUES (3000, 0, 'a');"},
+           {kUpdate, "INSERT INTO accounts VALUES (1) ON CONFLICT DO NOTHING;"},
+           {"INSERT INTO accounts VALUES (0);", "INSERT INTO accounts VALUES (0);"},
+           {"UPDATE accounts SET name = 'b' WHERE id = 2;",
+            "INSERT INTO accounts VALUES (3000, 0, 'b');"}}) {
+    for (const std::string_view beginning :
+         {"", "BEGIN;",
+          "BEGIN ISOLATION LEVEL READ COMMITTED;"
+          "UPDATE accounts SET balance = 1 WHERE id = 2000; TABLE notes;"}) {
+      create_tables();
+      session_.run_statements("UPDATE accounts SET name = 'a' WHERE id = 1");
+      begin_with(fmt::format("{}{}", lock, kRead));
+      peer_.run_statements(kChangeRead);
+      peer_.execute_query(fmt::format("{}{}", beginning, insert));
+      peer_.run_statements("ROLLBACK");
+      EXPECT_EQ(commit(), "ERROR 40001") << lock << beginning << insert;
+    }
+  }
+}
+
+TEST_F(StatementSnapshotTest, OwnFirstDuplicateKeyDoesNotFailAnEarlierPlainRead) {
+  for (const std::string_view clause : {"", "ON CONFLICT DO NOTHING"}) {
+    create_tables();
+    begin_with(fmt::format("{}{} SAVEPOINT before_insert", kUpdate, kRead));
+    session_.execute_query(fmt::format("INSERT INTO accounts VALUES (2) {}", clause));
+    session_.run_statements(fmt::format("ROLLBACK TO before_insert; {}", kRead));
+    EXPECT_EQ(commit(), "COMMIT") << clause;
+  }
+}
+
+TEST_F(StatementSnapshotTest, ReadAfterAnInsertWithAGeneratedKeyIsPlain) {
+  begin_with(fmt::format("INSERT INTO notes VALUES (NULL); {}", kRead));
+  commit_and_apply(kChangeRead);
+  EXPECT_EQ(commit(), "COMMIT");
+}
+
+TEST_F(StatementSnapshotTest, SchemaChangeFailsAPlainReadOfItsRelation) {
+  for (const std::string_view change : {"TRUNCATE notes", "DROP TABLE notes CASCADE",
+                                        "ALTER TABLE notes ADD body text", "DROP VIEW note_view"}) {
+    for (const std::string_view ending : {"", "CREATE TABLE unbuffered ()"}) {
+      session_.run_statements("DROP VIEW IF EXISTS note_view; DROP TABLE IF EXISTS unbuffered");
+      create_tables();
+      session_.run_statements("CREATE VIEW note_view AS TABLE notes");
+      begin_with(fmt::format("{} TABLE note_view; {}", kUpdate, ending));
+      // Completes the sync point of the read.
+      strong_reader_.run_statements(kRead);
+      peer_.run_statements(change);
+      EXPECT_EQ(commit(), "ERROR 40001") << change << ending;
+    }
+  }
+}
+
+TEST_F(StatementSnapshotTest, TruncateFailsACopyInTheFirstStatement) {
+  begin_with("INSERT INTO accounts (id) SELECT -count(*) FROM notes");
+  peer_.run_statements("TRUNCATE notes");
+  EXPECT_EQ(commit(), "ERROR 40001");
 }
 
 TEST_F(StatementSnapshotTest, TruncateAfterACopyLosesNoRow) {
