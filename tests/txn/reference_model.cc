@@ -51,6 +51,12 @@ void ModelTransaction::check_read(TreeId tree, bool is_range, ReadMode mode, Que
            .follows_write = follows_write});
   // A later locking statement makes REPEATABLE READ validate this read too.
   if (read.is_validated || (is_later && !follows_write)) checked_trees_.insert(tree);
+  const auto marks_locked_tree = [&](const Version& version) {
+    return std::ranges::find_first_of(version.marked_trees, locked_trees_) !=
+           version.marked_trees.end();
+  };
+  if (follows_write && std::ranges::any_of(history_, marks_locked_tree))
+    checked_trees_.insert(tree);
 
   // After a write, READ COMMITTED may return an older result, but must then fail.
   bool has_match = false;
@@ -74,6 +80,9 @@ void ModelTransaction::record_write(const TreeKey& key, std::optional<std::strin
 
 void ModelTransaction::roll_back_to(std::size_t index) {
   savepoints_.resize(index + 1);
+  for (const TreeKey& key : changes_.locked_keys) {
+    if (!savepoints_.back().locked_keys.contains(key)) released_trees_.insert(key.tree);
+  }
   changes_ = savepoints_.back();
 }
 
@@ -89,7 +98,7 @@ void ModelTransaction::check_commit() {
     EXPECT_TRUE(read.matches_version(read.statement_version)) << "a stale read has committed";
   }
   Version version{apply_writes(history_.back().entries, changes_.writes), changes_.locked_keys,
-                  locked_trees_};
+                  locked_trees_, released_trees_};
   history_.push_back(std::move(version));
 }
 

@@ -22,6 +22,8 @@ struct Version {
   std::set<TreeKey> written_keys;
   // The trees whose leaves it may have changed, directly or through a background split.
   std::set<TreeId> used_trees;
+  // The trees whose permanent shared lock marker it may have set (W15).
+  std::set<TreeId> marked_trees;
 };
 
 using History = std::vector<Version>;
@@ -93,6 +95,8 @@ class ModelTransaction {
   std::set<TreeId> checked_trees_;
   // A rollback keeps these, because it sets their shared lock markers.
   std::set<TreeId> locked_trees_;
+  // The trees in which a rollback has released a lock.
+  std::set<TreeId> released_trees_;
 };
 
 }  // namespace quorate::reference
