@@ -18,7 +18,7 @@ few marker pages, on which a transaction that does not buffer its writes conflic
 
 A transaction on private leaves writes no marker page, unless it is a short one-shot transaction with few
 markers. It lists its markers in its log entry instead, in the redo of a new page that it frees at once
-(`txn/marker_notices.h`). Each writer keeps the last entry of every listed marker in memory, and a placement
+(`txn/locks/marker_notices.h`). Each writer keeps the last entry of every listed marker in memory, and a placement
 compares that with its snapshot.
 
 One marker per table for all large transactions was rejected: they would conflict with each other.

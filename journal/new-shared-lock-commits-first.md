@@ -17,7 +17,7 @@ A shared lock only validated its leaf, which leaves nothing for a later commit t
 ## Fix
 
 If any session has a named lock on the row, the commit of a shared lock names the row in redo without effect
-(`txn/shared_row_locks.h`). A placement passes over such versions of a leaf, unless it writes or exclusively
+(`txn/locks/shared_row_locks.h`). A placement passes over such versions of a leaf, unless it writes or exclusively
 locks that row.
 
 `FOR KEY SHARE` writes no such redo, like a foreign key check. At first it did, and an independent model tester

@@ -49,7 +49,7 @@ These were rejected by reasoning, without a trial.
 
 ## Fix
 
-Guards (`src/txn/lock_guards.h`, rule W14). The holder arms one before it reads the clock, a shared lock disarms it,
+Guards (`src/txn/locks/lock_guards.h`, rule W14). The holder arms one before it reads the clock, a shared lock disarms it,
 and the holder's commit validates it. Nobody releases a guard, so it needs no owner or epoch, and a row that only
 exclusive holders use costs no further commit. Guards are outside the row's leaf, so shared holders never fail each other.
 

@@ -15,7 +15,7 @@ row.
 
 ## Fix
 
-`FOR UPDATE` of a referenced row also changes a marker for each referenced key (`txn/key_markers.h`). A
+`FOR UPDATE` of a referenced row also changes a marker for each referenced key (`txn/locks/key_markers.h`). A
 placement compares that marker if the leaf of the key has changed. Failing on any change of the leaf
 would need no marker, but every update of a balance would then abort the open inserts under that
 account.

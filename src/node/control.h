@@ -6,8 +6,8 @@
 
 #include "node/backup_messages.h"
 #include "node/cluster_config.h"
-#include "storage/forced_restart.h"
-#include "storage/page_digest.h"
+#include "storage/pages/page_digest.h"
+#include "storage/salvage/forced_restart.h"
 
 // The requests that commands send to running nodes, authenticated by the cluster secret.
 

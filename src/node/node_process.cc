@@ -22,7 +22,7 @@
 #include "platform/tcp_network.h"
 #include "runtime/completion_waiter.h"
 #include "runtime/machine.h"
-#include "storage/page_database.h"
+#include "storage/pages/page_database.h"
 
 namespace quorate {
 namespace {

@@ -4,7 +4,7 @@
 #include <unistd.h>
 
 #include "runtime/directory.h"
-#include "storage/write_ahead_log.h"
+#include "storage/log/write_ahead_log.h"
 
 namespace quorate {
 namespace {

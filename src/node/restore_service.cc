@@ -6,8 +6,8 @@
 #include "runtime/background.h"
 #include "runtime/completion_waiter.h"
 #include "storage/cluster_progress.h"
-#include "storage/durable_log.h"
-#include "storage/page_database.h"
+#include "storage/log/durable_log.h"
+#include "storage/pages/page_database.h"
 #include "storage/storage_options.h"
 #include "txn/internal_trees.h"
 

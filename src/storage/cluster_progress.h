@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "protocol/node_context.h"
-#include "storage/archive_holds.h"
+#include "storage/log/archive_holds.h"
 
 namespace quorate {
 

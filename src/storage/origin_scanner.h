@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/history_guard.h"
-#include "storage/page_database.h"
+#include "storage/pages/page_database.h"
 
 namespace quorate {
 

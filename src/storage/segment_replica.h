@@ -3,16 +3,16 @@
 #include <deque>
 
 #include "protocol/log_fetcher.h"
-#include "storage/hot_page_copier.h"
-#include "storage/legacy_page_check.h"
-#include "storage/page_copier.h"
-#include "storage/page_repairer.h"
-#include "storage/page_scrubber.h"
-#include "storage/salvage_retention.h"
-#include "storage/segment_reclaimer.h"
-#include "storage/snapshot_retention.h"
-#include "storage/vote_table.h"
-#include "storage/voting_fence.h"
+#include "storage/pages/legacy_page_check.h"
+#include "storage/pages/snapshot_retention.h"
+#include "storage/repair/hot_page_copier.h"
+#include "storage/repair/page_copier.h"
+#include "storage/repair/page_repairer.h"
+#include "storage/repair/page_scrubber.h"
+#include "storage/repair/segment_reclaimer.h"
+#include "storage/salvage/salvage_retention.h"
+#include "storage/votes/vote_table.h"
+#include "storage/votes/voting_fence.h"
 
 namespace quorate {
 

@@ -2,13 +2,13 @@
 
 #include <optional>
 
-#include "storage/log_lag_tracker.h"
-#include "storage/log_store.h"
+#include "storage/log/log_lag_tracker.h"
+#include "storage/log/log_store.h"
+#include "storage/log/writer_clocks.h"
 #include "storage/origin_scanner.h"
-#include "storage/page_rollback.h"
-#include "storage/replica_quarantine.h"
+#include "storage/repair/replica_quarantine.h"
+#include "storage/salvage/page_rollback.h"
 #include "storage/segment_replica.h"
-#include "storage/writer_clocks.h"
 
 namespace quorate {
 

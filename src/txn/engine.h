@@ -1,8 +1,8 @@
 #pragma once
 
-#include "txn/membership_controller.h"
-#include "txn/shard_compactor.h"
-#include "txn/tree_maintainer.h"
+#include "txn/maintenance/membership_controller.h"
+#include "txn/maintenance/shard_compactor.h"
+#include "txn/maintenance/tree_maintainer.h"
 #include "writer/storage_monitor.h"
 
 namespace quorate {

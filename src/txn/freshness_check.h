@@ -2,9 +2,9 @@
 
 #include <span>
 
-#include "txn/read_view.h"
+#include "txn/pages/read_view.h"
+#include "txn/pages/write_buffer.h"
 #include "txn/transaction_services.h"
-#include "txn/write_buffer.h"
 
 namespace quorate {
 

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "txn/bulk_turns.h"
-#include "txn/retry_matcher.h"
-#include "txn/row_placer.h"
-#include "txn/split_tracker.h"
+#include "txn/contention/bulk_turns.h"
+#include "txn/contention/retry_matcher.h"
+#include "txn/contention/split_tracker.h"
+#include "txn/rows/row_placer.h"
 #include "txn/transaction_manager.h"
 #include "txn/transaction_services.h"
 

@@ -2,7 +2,7 @@
 
 #include "btree/search.h"
 #include "btree/tree_cursor.h"
-#include "txn/row_transaction.h"
+#include "txn/rows/row_transaction.h"
 
 namespace quorate {
 namespace {

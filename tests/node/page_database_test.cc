@@ -1,6 +1,6 @@
 // PageDatabase on RocksDB, whose files the simulated store does not model.
 
-#include "storage/page_database.h"
+#include "storage/pages/page_database.h"
 
 #include <absl/strings/match.h>
 #include <gtest/gtest.h>
@@ -8,7 +8,7 @@
 #include "page/redo.h"
 #include "platform/rocksdb_store.h"
 #include "runtime/file.h"
-#include "storage/page_keys.h"
+#include "storage/pages/page_keys.h"
 #include "tests/platform/real_loop.h"
 #include "tests/support/file_damage.h"
 #include "tests/support/result_assertions.h"

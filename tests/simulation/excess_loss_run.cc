@@ -1,6 +1,6 @@
 #include "tests/simulation/excess_loss_run.h"
 
-#include "storage/page_keys.h"
+#include "storage/pages/page_keys.h"
 #include "tests/simulation/workload/programs.h"
 #include "tests/simulation/workload/version_order.h"
 

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "storage/forced_restart.h"
+#include "storage/salvage/forced_restart.h"
 
 namespace quorate {
 namespace {

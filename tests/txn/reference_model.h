@@ -6,7 +6,7 @@
 #include <map>
 #include <set>
 
-#include "txn/maintenance_queue.h"
+#include "txn/maintenance/maintenance_queue.h"
 #include "txn/transaction.h"
 
 namespace quorate::reference {

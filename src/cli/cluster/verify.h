@@ -3,7 +3,7 @@
 #include <map>
 
 #include "node/cluster_config.h"
-#include "storage/page_digest.h"
+#include "storage/pages/page_digest.h"
 
 namespace quorate {
 

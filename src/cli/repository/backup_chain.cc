@@ -9,7 +9,7 @@
 #include "protocol/placement.h"
 #include "runtime/machine.h"
 #include "storage/cluster_progress.h"
-#include "storage/page_history.h"
+#include "storage/pages/page_history.h"
 
 namespace quorate {
 namespace {

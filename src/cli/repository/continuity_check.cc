@@ -5,7 +5,7 @@
 #include "cli/client/interrupt.h"
 #include "cli/repository/log_replay.h"
 #include "protocol/commit_time.h"
-#include "storage/page_history.h"
+#include "storage/pages/page_history.h"
 
 namespace quorate {
 namespace {

@@ -6,7 +6,7 @@
 #include "cli/repository/restored_catalog.h"
 #include "cli/repository/segment_workers.h"
 #include "node/control_client.h"
-#include "storage/page_history.h"
+#include "storage/pages/page_history.h"
 
 namespace quorate {
 namespace {

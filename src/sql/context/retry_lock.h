@@ -4,7 +4,7 @@
 #include <optional>
 #include <utility>
 
-#include "txn/lock_manager.h"
+#include "txn/locks/lock_manager.h"
 
 namespace quorate {
 

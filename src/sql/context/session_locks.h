@@ -10,7 +10,7 @@
 #include "sql/catalog/row_lock.h"
 #include "sql/catalog/schema.h"
 #include "sql/context/retry_lock.h"
-#include "txn/lock_manager.h"
+#include "txn/locks/lock_manager.h"
 
 namespace quorate {
 

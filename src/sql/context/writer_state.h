@@ -7,7 +7,7 @@
 #include "sql/context/session_registry.h"
 #include "sql/plan_cache/statement_statistics.h"
 #include "sql/spill/memory_pool.h"
-#include "txn/lock_manager.h"
+#include "txn/locks/lock_manager.h"
 
 namespace quorate {
 

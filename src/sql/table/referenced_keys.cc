@@ -2,7 +2,7 @@
 
 #include "sql/table/index_key.h"
 #include "sql/table/row_decoder.h"
-#include "txn/key_markers.h"
+#include "txn/locks/key_markers.h"
 
 namespace quorate {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "base/checksum.h"
 #include "sql/copy/big_endian.h"
-#include "storage/page_history.h"
+#include "storage/pages/page_history.h"
 #include "tests/cli/repository/repository_fixture.h"
 
 namespace quorate {

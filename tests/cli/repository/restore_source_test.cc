@@ -1,5 +1,5 @@
 #include "protocol/log_history.h"
-#include "storage/page_history.h"
+#include "storage/pages/page_history.h"
 #include "tests/cli/repository/repository_fixture.h"
 #include "tests/support/file_damage.h"
 

@@ -1,7 +1,7 @@
 #include <array>
 
-#include "storage/page_keys.h"
-#include "storage/version_directory.h"
+#include "storage/pages/page_keys.h"
+#include "storage/pages/version_directory.h"
 #include "tests/simulation/faults/fault_kinds.h"
 
 namespace quorate::simulation {

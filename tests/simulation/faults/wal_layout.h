@@ -3,7 +3,7 @@
 #include <string_view>
 
 #include "runtime/disk.h"
-#include "storage/wal_frame.h"
+#include "storage/log/wal_frame.h"
 
 namespace quorate::simulation {
 

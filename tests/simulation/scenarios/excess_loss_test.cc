@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "storage/page_keys.h"
+#include "storage/pages/page_keys.h"
 #include "tests/simulation/scenarios/log_scenario.h"
 
 namespace quorate::simulation {

@@ -1,7 +1,7 @@
 // The key markers of different trees are independent.
 
 #include "tests/simulation/scenarios/runner_scenario.h"
-#include "txn/key_markers.h"
+#include "txn/locks/key_markers.h"
 
 namespace quorate::simulation {
 namespace {

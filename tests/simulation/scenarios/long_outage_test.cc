@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "storage/cold_log_file.h"
+#include "storage/log/cold_log_file.h"
 #include "tests/simulation/scenarios/stored_revisions.h"
 
 namespace quorate::simulation {

@@ -3,7 +3,7 @@
 #include "base/probe.h"
 #include "btree/search.h"
 #include "tests/simulation/scenarios/runner_scenario.h"
-#include "txn/row_transaction.h"
+#include "txn/rows/row_transaction.h"
 
 namespace quorate::simulation {
 namespace {

@@ -1,8 +1,8 @@
 #include "btree/split.h"
 #include "tests/simulation/scenarios/scenario.h"
 #include "txn/internal_trees.h"
-#include "txn/lock_manager.h"
-#include "txn/page_transaction.h"
+#include "txn/locks/lock_manager.h"
+#include "txn/pages/page_transaction.h"
 
 namespace quorate::simulation {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "base/codec.h"
 #include "page/redo.h"
-#include "storage/page_keys.h"
+#include "storage/pages/page_keys.h"
 #include "tests/simulation/scenarios/scenario.h"
 
 namespace quorate::simulation {

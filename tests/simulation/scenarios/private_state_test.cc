@@ -1,7 +1,7 @@
 // A rollback restores all private state of a transaction, and nothing else can reach that state.
 
 #include "tests/simulation/scenarios/runner_scenario.h"
-#include "txn/row_transaction.h"
+#include "txn/rows/row_transaction.h"
 
 namespace quorate::simulation {
 namespace {

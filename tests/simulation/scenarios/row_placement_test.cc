@@ -4,7 +4,7 @@
 #include "btree/merge.h"
 #include "btree/split.h"
 #include "tests/simulation/scenarios/key_value_scenario.h"
-#include "txn/page_transaction.h"
+#include "txn/pages/page_transaction.h"
 
 namespace quorate::simulation {
 namespace {

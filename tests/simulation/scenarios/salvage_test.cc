@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "storage/page_keys.h"
+#include "storage/pages/page_keys.h"
 #include "tests/simulation/cluster/forced_restart.h"
 #include "tests/simulation/faults/wal_layout.h"
 #include "tests/simulation/scenarios/log_scenario.h"

@@ -2,8 +2,8 @@
 
 #include <cstdlib>
 
-#include "storage/page_keys.h"
-#include "storage/version_directory.h"
+#include "storage/pages/page_keys.h"
+#include "storage/pages/version_directory.h"
 
 namespace quorate::simulation {
 namespace {

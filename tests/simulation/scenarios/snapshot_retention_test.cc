@@ -1,6 +1,6 @@
 // Storage keeps the page versions of a snapshot while its writer is unreachable.
 
-#include "storage/page_keys.h"
+#include "storage/pages/page_keys.h"
 #include "tests/simulation/scenarios/scenario.h"
 
 namespace quorate::simulation {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "storage/page_keys.h"
+#include "storage/pages/page_keys.h"
 #include "tests/simulation/scenarios/scenario.h"
 
 namespace quorate::simulation {

@@ -2,7 +2,7 @@
 
 #include "base/probe.h"
 #include "tests/simulation/scenarios/runner_scenario.h"
-#include "txn/row_transaction.h"
+#include "txn/rows/row_transaction.h"
 
 namespace quorate::simulation {
 namespace {

@@ -1,6 +1,6 @@
 // The comparison of the page stores at the first start after an upgrade (E5).
 
-#include "storage/page_keys.h"
+#include "storage/pages/page_keys.h"
 #include "tests/simulation/scenarios/scenario.h"
 
 namespace quorate::simulation {

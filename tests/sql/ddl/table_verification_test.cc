@@ -5,7 +5,7 @@
 #include "tests/sql/ddl/stored_object.h"
 #include "tests/sql/session/session_fixture.h"
 #include "tests/support/engine/blocking_transaction.h"
-#include "txn/page_transaction.h"
+#include "txn/pages/page_transaction.h"
 
 namespace quorate {
 namespace {

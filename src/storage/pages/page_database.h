@@ -1,0 +1,169 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "runtime/event_loop.h"
+#include "storage/checkpoint.h"
+#include "storage/completions.h"
+#include "storage/pages/bucket_writes.h"
+#include "storage/pages/damaged_pages.h"
+#include "storage/pages/page_reader.h"
+#include "storage/pages/redo_buffer.h"
+
+namespace quorate {
+
+// The page histories, the version directory and the checkpoint of one storage node, on disk. It
+// tracks which pages are damaged, and keeps serving the others.
+class PageDatabase {
+ public:
+  // on_open is called whenever the store has opened. get_applied returns the entries that the node
+  // has applied or skipped since it started, if any.
+  PageDatabase(
+      EventLoop& loop, KeyValueStore& store, Task on_open = [] {},
+      absl::AnyInvocable<Snapshot()> get_applied = [] { return Snapshot(); });
+
+  // Retries until it succeeds. The store also reopens to salvage a damaged file.
+  void open();
+
+  // While the database is not open, every operation fails.
+  [[nodiscard]] bool is_open() const { return is_open_; }
+  // Returns why the latest attempt to open has failed, or an empty string.
+  [[nodiscard]] const std::string& get_open_error() const { return open_error_; }
+  [[nodiscard]] const Checkpoint& get_checkpoint() const { return checkpoint_; }
+
+  // Lets compaction collect the versions that other snapshots would read.
+  void set_retained_snapshots(RetainedSnapshots retained);
+
+  // Returns whether scans have found versions that the next checkpoint will add to the directory.
+  [[nodiscard]] bool has_unlisted_versions() const { return !unlisted_runs_.empty(); }
+
+  void write_checkpoint(std::shared_ptr<const RedoBuffer> redo, const Checkpoint& checkpoint,
+                        Completion<void> completion);
+
+  // Requires ascending page ids.
+  void import_pages(std::vector<CopiedPage> pages, Completion<void> completion);
+  // Like import_pages, for filling a new store. It writes the pages and the directory separately:
+  // a batch with both would span the keys of every earlier one, which compaction then rewrites.
+  void load_pages(std::vector<CopiedPage> pages, Completion<void> completion);
+
+  // Runs one step of erasing the segment whose lowest stored page is first_page. Its directory
+  // stays, so that an outdated checkpoint that reappears after damage cannot present it as empty.
+  void erase_segment(PageId first_page, Completion<void> completion);
+
+  // Returns the lowest stored page id that is at least first_page.
+  void find_stored_page(PageId first_page, Completion<std::optional<PageId>> completion);
+
+  void scan_origins(PageId first_page, std::size_t byte_limit, Completion<OriginScan> completion);
+
+  void scan_rollback(PageId first_page, std::size_t byte_limit, const Snapshot& kept,
+                     Completion<RollbackScan> completion);
+  // Stores the result of scan_for_rollback, and returns the first_page of the next call, if one is
+  // needed. That is PageId::kNone again if a salvage may have brought revisions back. Requires that
+  // nothing else writes.
+  void roll_back_pages(PageId first_page, std::size_t byte_limit, const Snapshot& kept,
+                       Completion<std::optional<PageId>> completion);
+
+  // Returns the page as of a closed snapshot, whose records are all stored or in the history
+  // `buffered`. Fails with kDataCorrupted if the page is damaged or its redo does not apply.
+  void read_page(PageId page, const Snapshot& snapshot, std::string buffered,
+                 Completion<MaterializedPage> completion);
+
+  // Scans the start of a range within one segment, and calls summarize on a background thread. The
+  // scan's damaged_ranges include the known damage, and may overlap.
+  template <typename T>
+  void scan_pages(PageRange range, std::size_t byte_limit,
+                  absl::AnyInvocable<Result<T>(PageScan)> summarize, Completion<T> completion) {
+    auto [consume, finish] = connect_result(std::move(summarize), std::move(completion));
+    start_scan(range, byte_limit, std::move(consume), std::move(finish));
+  }
+
+  [[nodiscard]] const DamagedPages& get_damage() const { return damage_; }
+  DamagedPages& get_damage() { return damage_; }
+  void report_damage(PageRange pages, std::string_view cause);
+
+  // Returns whether the checkpoint that the store opened with may have been absent or outdated.
+  [[nodiscard]] bool has_lost_checkpoint() const { return has_lost_checkpoint_; }
+  // Returns whether the store has a record of lost keys, which count as damaged at every start.
+  [[nodiscard]] bool has_lost_keys() const { return has_lost_keys_; }
+  // Deletes that record and the quarantined files, unless some pages are still damaged.
+  void clear_quarantine();
+
+ private:
+  // Adds runs, and the number of the batch, to the directory.
+  using VersionLister = absl::FunctionRef<void(VersionRuns runs)>;
+  // Must call list_versions once, at the position of the directory in the order of the keys.
+  using BatchFiller = absl::AnyInvocable<void(KeyValueStore::Batch&, VersionLister list_versions)>;
+
+  // What is read of the directory when the store opens.
+  struct DirectorySummary {
+    // The runs of the bucket of kCheckpointCounterPage.
+    VersionRuns counters;
+    std::shared_ptr<BucketWrites> writes;
+  };
+
+  // Read by compaction threads.
+  struct SharedRetention {
+    std::mutex mutex;
+    // Guarded by mutex.
+    std::shared_ptr<const RetainedSnapshots> snapshots = std::make_shared<RetainedSnapshots>();
+  };
+
+  void read_checkpoint(std::vector<KeyInterval> lost_keys);
+  // Takes every page for damaged if a batch or a bucket's write is absent, unless lost_keys explain
+  // that.
+  void check_checkpoint_numbers(DirectorySummary directory,
+                                const std::vector<KeyInterval>& lost_keys);
+  void retry_open(const Error& error);
+  void add_damage(PageRange pages, std::string_view cause);
+  // An error of consume is not one of the store, so it is ignored here.
+  void start_scan(PageRange range, std::size_t byte_limit,
+                  absl::AnyInvocable<Result<void>(PageScan)> consume, Completion<void> completion);
+
+  // Starts an operation, which fails if the store meets damage before it completes.
+  template <typename T, typename Operation>
+  void run_operation(Completion<T> completion, Operation operation);
+  // Batches are written one at a time, so that a failed one leaves no gap in their numbers.
+  void run_write(BatchFiller fill, Completion<void> completion);
+  void write_batch(BatchFiller fill, Completion<void> completion);
+  void finish_rollback(Completion<std::optional<PageId>> completion);
+  template <typename T, typename Query>
+  void run_query(Query query, Completion<T> completion);
+
+  EventLoop& loop_;
+  KeyValueStore& store_;
+  Task on_open_;
+  absl::AnyInvocable<Snapshot()> get_applied_;
+  std::shared_ptr<SharedRetention> retention_ = std::make_shared<SharedRetention>();
+  // Shared with the store's threads.
+  std::shared_ptr<DirectoryCache> directory_cache_ = std::make_shared<DirectoryCache>();
+  // Shared with the store's threads. Replaced whenever the store opens.
+  std::shared_ptr<BucketWrites> bucket_writes_;
+  Checkpoint checkpoint_;
+  bool is_open_ = false;
+  std::string open_error_;
+  std::uint64_t reopen_count_ = 0;
+  // The reopen_count_ at the last roll_back_pages from the first page.
+  std::uint64_t rollback_reopen_count_ = 0;
+  // Each starts a write. The first has been started.
+  std::deque<Task> queued_writes_;
+  DamagedPages damage_;
+  bool has_lost_keys_ = false;
+  bool has_lost_checkpoint_ = false;
+  bool may_have_quarantine_ = false;
+  // The number of the last batch. See kCheckpointCounterPage.
+  PageVersion checkpoint_number_ = 0;
+  // Also set while kLostWriteCounterPage is below lost_write_count_.
+  bool lacks_checkpoint_numbers_ = false;
+  std::uint64_t lost_write_count_ = 0;
+  VersionRuns unlisted_runs_;
+  // Keeps a writer's retries from repeating a log line.
+  PageId last_invalid_page_ = PageId::kNone;
+};
+
+}  // namespace quorate

@@ -1,0 +1,62 @@
+#include "storage/pages/page_digest.h"
+
+#include <fmt/format.h>
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include "base/codec.h"
+#include "protocol/placement.h"
+#include "storage/pages/page_database.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t kStepBytes = std::size_t{1} << 20U;
+
+Result<DigestReply> digest_pages(const PageScan& scan, const Snapshot& snapshot) {
+  const SegmentId segment = get_segment(scan.range.first);
+  if (!scan.damaged_ranges.empty()) {
+    const auto [first, last] = scan.damaged_ranges.front();
+    return make_error(ErrorCode::kDataCorrupted,
+                      "segment {} is incomplete: pages {:x} to {:x} are damaged", segment,
+                      fmt::underlying(first), fmt::underlying(last));
+  }
+  DigestReply reply;
+  if (scan.range.last != get_last_page(segment)) reply.next_page = get_next_page(scan.range.last);
+  for (const auto& [page_id, history] : scan.pages) {
+    const MaterializedPage page = TRY(materialize_page(history, snapshot));
+    // A page that is newer than the snapshot has reached only some replicas.
+    if (page.version == 0) continue;
+    reply.digest.add({.page_count = 1, .hash = compute_page_hash(page_id, page)});
+  }
+  return reply;
+}
+
+}  // namespace
+
+std::uint64_t compute_page_hash(PageId id, const MaterializedPage& page) {
+  const std::string encoding = encode(page);
+  return XXH3_64bits_withSeed(encoding.data(), encoding.size(), static_cast<std::uint64_t>(id));
+}
+
+void compute_page_digest(PageDatabase& database, const DigestRequest& request,
+                         Completion<DigestReply> completion) {
+  const Checkpoint& checkpoint = database.get_checkpoint();
+  const SegmentId segment = get_segment(request.first_page);
+  if (!database.is_open() || !get_indexes(checkpoint.logs).includes(request.snapshot)) {
+    completion(DigestReply{.next_page = request.first_page});
+  } else if (!checkpoint.is_complete(segment)) {
+    completion(make_error(ErrorCode::kDataCorrupted,
+                          "segment {} is incomplete: it has not been copied from other replicas",
+                          segment));
+  } else {
+    database.scan_pages<DigestReply>(
+        {request.first_page, get_last_page(segment)}, kStepBytes,
+        [snapshot = request.snapshot](const PageScan& scan) {
+          return digest_pages(scan, snapshot);
+        },
+        std::move(completion));
+  }
+}
+
+}  // namespace quorate

@@ -1,0 +1,239 @@
+#include "storage/salvage/forced_restart.h"
+
+#include <algorithm>
+
+#include "protocol/placement.h"
+
+namespace quorate {
+namespace {
+
+// More epochs than a log passes through between an old disk and the current ones, and few enough
+// that transaction ids, which hold an epoch, last for many forced restarts.
+constexpr Epoch kEpochMargin = 4096;
+
+// The replicas of one log that take part.
+struct PresentLog {
+  std::size_t replica_count = 0;
+  bool has_contents = false;
+  // The one with the highest last position, and its node.
+  LogSummary longest;
+  NodeId holder{};
+  // None of them holds this entry or an earlier one.
+  std::optional<LogIndex> base_index;
+};
+
+using PresentLogs = std::array<PresentLog, kSlotCount>;
+
+PresentLogs find_present_logs(const DiskSummaries& disks) {
+  PresentLogs logs;
+  for (const auto& [node, disk] : disks) {
+    for (const LogSummary& replica : disk.logs) {
+      PresentLog& log = logs.at(replica.slot);
+      ++log.replica_count;
+      // A damaged disk may still hold the start of the log.
+      log.has_contents |= !replica.is_empty || replica.last.index > 0;
+      if (replica.last.index == 0) continue;
+      log.base_index = std::min(replica.base.index, log.base_index.value_or(replica.base.index));
+      if (replica.last > log.longest.last) {
+        log.longest = replica;
+        log.holder = node;
+      }
+    }
+  }
+  return logs;
+}
+
+LogPositions find_held_positions(const DiskSummaries& disks) {
+  LogPositions held;
+  for (const auto& [node, disk] : disks) {
+    std::ranges::transform(held, disk.held_positions, held.begin(), std::ranges::max);
+  }
+  return held;
+}
+
+const std::string& get_name(const Membership& membership, NodeId node) {
+  return membership.find_member(node)->info.name;
+}
+
+Failure make_dependency_refusal(const Membership& membership, NodeId node, Slot slot) {
+  return make_restart_refusal(fmt::format(
+      "the data of {} depends on entries that no remaining replica holds, and its log {} cannot go "
+      "back before them. Keep its directory, which may be the only copy. Bring back another disk, "
+      "exclude that node if other survivors have its logs and segments, or restore a backup",
+      get_name(membership, node), slot));
+}
+
+Failure make_history_refusal(const Membership& membership, NodeId node, NodeId other_node) {
+  return make_restart_refusal(fmt::format(
+      "the disks of {} and {} hold different histories of the volume. Exclude the nodes of one "
+      "history, and keep their directories",
+      get_name(membership, node), get_name(membership, other_node)));
+}
+
+// Returns whether `disk` has entries from after a forced restart in which other_node took part
+// with another disk than other_disk.
+bool has_foreign_restart(const DiskSummary& disk, NodeId other_node,
+                         const DiskSummary& other_disk) {
+  const std::vector<ForcedRestart>& restarts = disk.forced_restarts.restarts;
+  const auto restart = std::ranges::mismatch(restarts, other_disk.forced_restarts.restarts).in1;
+  return restart != restarts.end() && other_disk.held_positions != LogPositions() &&
+         std::ranges::count(restart->excluded_nodes, other_node) == 0 &&
+         std::ranges::max(disk.held_positions).epoch > restart->boundary_epoch;
+}
+
+bool has_conflict(const DiskSummary& disk, Slot slot, const LogHistory& kept) {
+  const LogProgress& applied = disk.checkpoint.logs.at(slot);
+  const auto replica = std::ranges::find(disk.logs, slot, &LogSummary::slot);
+  return kept.conflicts_with(make_entry_history(applied.position, applied.low_water_mark)) ||
+         (replica != disk.logs.end() && kept.conflicts_with(replica->history));
+}
+
+Result<void> check_histories(const Membership& membership, const PresentLogs& logs,
+                             const DiskSummaries& disks) {
+  for (const auto& [node, disk] : disks) {
+    for (const auto& [other_node, other_disk] : disks) {
+      if (has_foreign_restart(disk, other_node, other_disk)) {
+        return make_history_refusal(membership, node, other_node);
+      }
+    }
+    for (Slot slot = 0; slot < kSlotCount; ++slot) {
+      if (has_conflict(disk, slot, logs.at(slot).longest.history)) {
+        return make_history_refusal(membership, node, logs.at(slot).holder);
+      }
+    }
+  }
+  return {};
+}
+
+Result<void> check_quorums(const PresentLogs& logs, const LogPositions& held) {
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    // Two sides of a partition cannot both have a quorum.
+    if (logs.at(slot).replica_count < kQuorum) {
+      return make_quorum_refusal(logs.at(slot).replica_count,
+                                 fmt::format("replicas of log {}", slot));
+    }
+    // Damage to a WAL makes all its logs count as lost, also those that no writer has used.
+    const bool is_unused = held.at(slot).index == 0 && held != LogPositions();
+    if (!logs.at(slot).has_contents && !is_unused) {
+      return make_restart_refusal(fmt::format("every remaining replica of log {} is empty", slot));
+    }
+  }
+  return {};
+}
+
+Result<void> check_segments(const Placement& placement, const PresentLogs& logs,
+                            const DiskSummaries& disks) {
+  Snapshot truncated;
+  std::ranges::transform(logs, truncated.indexes.begin(),
+                         [](const PresentLog& log) { return log.base_index.value_or(0); });
+  for (std::uint32_t segment = 0; segment < placement.get_segment_count(); ++segment) {
+    const std::size_t replica_count = std::ranges::count_if(
+        placement.get_segment_replicas(segment), [&](NodeId node) { return disks.contains(node); });
+    if (replica_count < kQuorum) {
+      return make_quorum_refusal(replica_count, fmt::format("replicas of segment {}", segment));
+    }
+    Snapshot held;
+    // T2: a replica whose gap the others can fill also supplies the entries after that gap.
+    for (std::optional<Snapshot> previous; std::exchange(previous, held) != held;) {
+      for (const NodeId node : placement.get_segment_sources(segment)) {
+        if (disks.contains(node)) held.unite(disks.at(node).checkpoint.get_held(segment, held));
+      }
+    }
+    if (!held.includes(truncated)) {
+      return make_restart_refusal(fmt::format(
+          "no remaining replica of segment {} has the pages that the logs continue. Bring back "
+          "another of its disks, or restore a backup",
+          segment));
+    }
+  }
+  return {};
+}
+
+// Redo that was written on top of a discarded entry would corrupt its page.
+Result<void> check_dependencies(const Membership& membership, const PresentLogs& logs,
+                                const DiskSummaries& disks, const ForcedRestart& restart) {
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    const LogPosition last = restart.last_positions.at(slot);
+    for (const PresentLog& log : logs) {
+      const LogIndex dependency = log.longest.last_closed_header.dependencies[slot];
+      if (dependency > last.index) {
+        return make_dependency_refusal(membership, log.holder, log.longest.slot);
+      }
+    }
+    for (const auto& [node, disk] : disks) {
+      const auto replica = std::ranges::find(disk.logs, slot, &LogSummary::slot);
+      if (replica != disk.logs.end() && replica->base > last) {
+        return make_dependency_refusal(membership, node, slot);
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Failure make_restart_refusal(const std::string& reason) {
+  return make_error(ErrorCode::kObjectNotInPrerequisiteState, "cannot force a restart: {}", reason);
+}
+
+Failure make_quorum_refusal(std::size_t remaining_count, const std::string& subject) {
+  return make_restart_refusal(fmt::format(
+      "{} {} remain, and {} are required. Start lost nodes with empty directories first",
+      remaining_count, subject, kQuorum));
+}
+
+Snapshot find_available_entries(const DiskSummaries& disks) {
+  const PresentLogs logs = find_present_logs(disks);
+  const LogPositions held = find_held_positions(disks);
+  Snapshot available;
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    const LogSummary& log = logs.at(slot).longest;
+    // A page store that has applied a later epoch may have other entries than the unchosen ones.
+    available[slot] =
+        held.at(slot).epoch > log.last.epoch ? log.history.chosen_index : log.last.index;
+  }
+  return available;
+}
+
+Result<ForcedRestartPlan> plan_forced_restart(const Membership& membership,
+                                              const DiskSummaries& disks, std::uint64_t id) {
+  ForcedRestartList list;
+  ForcedRestart restart{.membership_version = membership.version, .id = id};
+  const LogPositions held = find_held_positions(disks);
+  Epoch highest_epoch = std::ranges::max(held).epoch;
+  for (const auto& [node, disk] : disks) {
+    if (disk.forced_restarts.restarts.size() > list.restarts.size()) list = disk.forced_restarts;
+    for (const LogSummary& replica : disk.logs) {
+      highest_epoch = std::max(highest_epoch, replica.promised_epoch);
+    }
+  }
+  restart.boundary_epoch = highest_epoch + kEpochMargin;
+  const PresentLogs logs = find_present_logs(disks);
+  std::ranges::transform(logs, restart.last_positions.begin(), [](const PresentLog& log) {
+    return log.longest.last_closed_header.position;
+  });
+  TRY(check_quorums(logs, held));
+  TRY(check_histories(membership, logs, disks));
+  TRY(check_segments(Placement(membership), logs, disks));
+  TRY(check_dependencies(membership, logs, disks, restart));
+  for (const Member& member : membership.members) {
+    if (!member.info.slot && !disks.contains(member.info.id)) {
+      restart.excluded_nodes.push_back(member.info.id);
+    }
+  }
+  list.restarts.push_back(std::move(restart));
+  return ForcedRestartPlan{std::move(list), held};
+}
+
+bool keeps_all_entries(const ForcedRestartPlan& plan, const DiskSummaries& disks,
+                       const DiskSummary& other_disk) {
+  const PresentLogs logs = find_present_logs(disks);
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    if (has_conflict(other_disk, slot, logs.at(slot).longest.history)) return false;
+  }
+  const std::vector<ForcedRestart>& restarts = other_disk.forced_restarts.restarts;
+  return std::ranges::mismatch(restarts, plan.list.restarts).in1 == restarts.end() &&
+         !plan.list.restarts.back().discards_any_entry(other_disk.held_positions);
+}
+
+}  // namespace quorate

@@ -1,0 +1,109 @@
+#include "storage/votes/claim_table.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace quorate {
+namespace {
+
+// A claim expires when its renewal is overdue by this much, and when its writer has sent no update
+// for this long.
+constexpr std::uint64_t kExpiryTicks = 5;
+
+}  // namespace
+
+ClaimTable::ClaimTable(NodeContext& context, NoticeBuilder build_notice)
+    : context_(context),
+      build_notice_(std::move(build_notice)),
+      send_notices_(context.get_loop(), [this] { send_notices(); }) {}
+
+std::optional<Slot> ClaimTable::find_older_claimant(const Record& record, Slot slot,
+                                                    Priority priority) const {
+  const auto claimants = pages_.find(record.page);
+  if (claimants == pages_.end() || claimants->second.empty()) return std::nullopt;
+  const Claimant& oldest = claimants->second.front();
+  if (oldest.slot == slot || oldest.claim.priority > priority ||
+      (record.kind == RecordKind::kRead && oldest.claim.kind == RecordKind::kRead)) {
+    return std::nullopt;
+  }
+  return oldest.slot;
+}
+
+void ClaimTable::mark_changed(PageId page) {
+  if (!pages_.contains(page) || (!changed_pages_.empty() && changed_pages_.back() == page)) return;
+  changed_pages_.push_back(page);
+  send_notices_.request();
+}
+
+void ClaimTable::remove_claim(PageId page, Slot slot) {
+  const auto claimants = pages_.find(page);
+  if (claimants == pages_.end()) return;
+  const auto* const claimant = std::ranges::find(claimants->second, slot, &Claimant::slot);
+  if (claimant != claimants->second.end()) claimants->second.erase(claimant);
+  mark_changed(page);
+}
+
+void ClaimTable::handle(NodeId sender, const ClaimUpdate& update) {
+  update_ticks_[update.slot] = context_.get_tick_count();
+  for (const PageId page : update.releases) {
+    remove_claim(page, update.slot);
+  }
+  for (const Claim& claim : update.claims) {
+    // A renewal also repeats the notice, in case it was lost.
+    remove_claim(claim.page, update.slot);
+    Claimants& claimants = pages_[claim.page];
+    const auto* const younger = std::ranges::find_if(
+        claimants, [&](const Claimant& other) { return other.claim.priority > claim.priority; });
+    claimants.insert(
+        younger, {.node = sender,
+                  .slot = update.slot,
+                  .claim = claim,
+                  .expiry_tick = context_.get_tick_count() + claim.renewal_ticks + kExpiryTicks});
+    mark_changed(claim.page);
+  }
+}
+
+void ClaimTable::tick() {
+  for (auto& [page, claimants] : pages_) {
+    const auto expired = std::ranges::remove_if(claimants, [&](const Claimant& claimant) {
+      return std::min(claimant.expiry_tick, update_ticks_[claimant.slot] + kExpiryTicks) <
+             context_.get_tick_count();
+    });
+    if (expired.empty()) continue;
+    PROBE("claims.expired");
+    claimants.erase(expired.begin(), expired.end());
+    mark_changed(page);
+  }
+}
+
+void ClaimTable::send_notices() {
+  for (const PageId page : std::exchange(changed_pages_, {})) {
+    const auto claimants = pages_.find(page);
+    if (claimants == pages_.end()) continue;
+    if (claimants->second.empty()) {
+      pages_.erase(claimants);
+      continue;
+    }
+    notify_claimants(claimants->second);
+  }
+}
+
+// The turn goes to the oldest claim, and with a claim to validate, to those of its kind that
+// follow.
+void ClaimTable::notify_claimants(Claimants& claimants) {
+  auto* const first_write = std::ranges::find_if(claimants, [](const Claimant& claimant) {
+    return claimant.claim.kind == RecordKind::kWrite;
+  });
+  for (Claimant& claimant :
+       std::span(claimants.begin(), std::max(first_write, claimants.begin() + 1))) {
+    std::optional<TurnNotice> notice = build_notice_(claimant.claim, claimant.slot);
+    if (!notice || claimant.notified_version == notice->version) continue;
+    claimant.notified_version = notice->version;
+    notice->claim_id = claimant.claim.id;
+    notice->is_contended |= claimants.size() > 1 && first_write != claimants.end();
+    context_.send(claimant.node, std::move(*notice));
+  }
+}
+
+}  // namespace quorate

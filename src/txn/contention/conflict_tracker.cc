@@ -1,0 +1,138 @@
+#include "txn/contention/conflict_tracker.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "btree/contention_split.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t kMaxPageCount = 32'768;
+constexpr std::uint64_t kHalvingTicks = 250;
+
+// At this cost, the loser's row gets a leaf of its own. If one conflict sufficed, chance collisions
+// would in time leave one row on every leaf.
+constexpr std::uint64_t kPageCostThreshold = 5;
+// While the cost of a tree's conflicts exceeds both of these, they are too many to deal with row by
+// row, so each also divides its leaf into even parts.
+constexpr std::uint64_t kMinTreeCost = 128;
+constexpr std::uint64_t kCommitsPerTolerableCost = 16;
+// A re-execution costs 1. Dividing leaves for rare ones would fragment every shared index.
+constexpr std::uint64_t kTreeCostOfClientError = 64;
+constexpr std::size_t kPartCount = 8;
+
+// Per tree: at once, and sustained. Even division gets half, so that it cannot starve a hot leaf.
+constexpr std::uint64_t kMaxSplitBurst = 32'768;
+constexpr std::uint64_t kCommitsPerSplit = 256;
+
+}  // namespace
+
+void ConflictTracker::record_conflict(const PageAccess& loser,
+                                      std::optional<Slot> conflicting_writer, bool may_split) {
+  record(loser.tree, loser.page, Cost::kReExecution, conflicting_writer, [&](const Page& image) {
+    // A loss to a split is no reason for another one.
+    may_split = may_split && loser.base_image && conflicting_writer != writer_.get_slot() &&
+                image.get_right_sibling() == loser.base_image->get_right_sibling();
+    return may_split ? find_isolating_keys(*loser.base_image, *loser.image)
+                     : std::vector<std::string>();
+  });
+}
+
+void ConflictTracker::record_interactive_loss(TreeId tree, PageId leaf,
+                                              std::span<const std::string_view> keys) {
+  record(tree, leaf, Cost::kClientError, writer_.get_reader().find_last_writer(leaf),
+         [&](const Page& image) {
+           const bool has_keys = image.is_leaf() && (image.get_right_sibling() == PageId::kNone ||
+                                                     std::ranges::max(keys) < image.get_high_key());
+           return has_keys ? find_isolating_keys(image, keys) : std::vector<std::string>();
+         });
+}
+
+void ConflictTracker::record(TreeId tree, PageId page, Cost cost,
+                             std::optional<Slot> conflicting_writer, KeyFinder find_keys) {
+  if (pages_.size() >= kMaxPageCount && !pages_.contains(page)) return;
+  PageConflicts& conflicts = pages_[page];
+  conflicts.tree = tree;
+  ++conflicts.count;
+  if (conflicting_writer) conflicts.conflicting_writer = conflicting_writer;
+
+  // Comparing images is slow, and a hot page that no split can help has many conflicts per tick.
+  const std::uint64_t now = writer_.get_context().get_tick_count();
+  if (conflicts.indivisible_tick == now) return;
+  const CommittedPage* const newest = writer_.get_reader().find_version(page);
+  if (newest == nullptr || !newest->image) return;
+  const Page& image = *newest->image;
+  if (!conflicting_writer && newest->origin.slot != writer_.get_slot())
+    conflicts.conflicting_writer = newest->origin.slot;
+  if (image.get_entry_count() > 0) {
+    conflicts.first_key = image.get_key(0);
+    conflicts.last_key = image.get_key(image.get_entry_count() - 1);
+  }
+  consider_splits(page, image, cost, find_keys(image));
+}
+
+void ConflictTracker::consider_splits(PageId page, const Page& image, Cost cost,
+                                      std::vector<std::string> keys) {
+  PageConflicts& conflicts = pages_.at(page);
+  if (keys.empty()) {
+    conflicts.indivisible_tick = writer_.get_context().get_tick_count();
+    return;
+  }
+  TreeConflicts& tree = trees_[conflicts.tree];
+  tree.cost += cost == Cost::kClientError ? kTreeCostOfClientError : 1;
+  conflicts.cost += static_cast<std::uint64_t>(cost);
+  if (tree.cost >= std::max(kMinTreeCost, commit_count_ / kCommitsPerTolerableCost) &&
+      tree.split_count < kMaxSplitBurst / 2) {
+    std::ranges::move(find_dividing_keys(image, kPartCount), std::back_inserter(keys));
+  } else if (conflicts.cost < kPageCostThreshold) {
+    return;
+  }
+  conflicts.cost = 0;
+  for (std::string& key : keys) {
+    if (tree.split_count < kMaxSplitBurst &&
+        maintenance_.get_contention_splits().add(page,
+                                                 {.tree = conflicts.tree, .key = std::move(key)})) {
+      PROBE("contention.requested_split");
+      ++tree.split_count;
+    }
+  }
+}
+
+void ConflictTracker::tick() {
+  if (writer_.get_context().get_tick_count() % kHalvingTicks != 0) return;
+  for (auto& [page, conflicts] : pages_) {
+    conflicts.count /= 2;
+    conflicts.cost /= 2;
+  }
+  commit_count_ -= (commit_count_ + 1) / 2;
+  for (auto& [tree, conflicts] : trees_) {
+    conflicts.cost /= 2;
+    conflicts.split_count -= std::min(conflicts.split_count, 1 + commit_count_ / kCommitsPerSplit);
+  }
+  absl::erase_if(trees_, [](const auto& entry) {
+    return entry.second.cost == 0 && entry.second.split_count == 0;
+  });
+  absl::erase_if(pages_, [](const auto& entry) { return entry.second.count == 0; });
+}
+
+std::vector<HotPage> ConflictTracker::get_hot_pages(std::size_t max_count) const {
+  // At a steady rate, the halved counts add up to one more interval.
+  const std::chrono::duration<double> window =
+      kTickInterval * (kHalvingTicks + writer_.get_context().get_tick_count() % kHalvingTicks);
+  std::vector<HotPage> pages;
+  for (const auto& [page, conflicts] : pages_) {
+    pages.push_back(
+        {.page = page,
+         .tree = conflicts.tree,
+         .first_key = conflicts.first_key,
+         .last_key = conflicts.last_key,
+         .rival_writer = writer_.get_writer_name(conflicts.conflicting_writer),
+         .conflicts_per_second = static_cast<double>(conflicts.count) / window.count()});
+  }
+  std::ranges::sort(pages, std::ranges::greater(), &HotPage::conflicts_per_second);
+  pages.resize(std::min(pages.size(), max_count));
+  return pages;
+}
+
+}  // namespace quorate

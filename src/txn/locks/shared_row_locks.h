@@ -1,0 +1,31 @@
+#pragma once
+
+// FOR SHARE normally only validates its leaf, so a transaction that commits later cannot notice it.
+// But of two conflicting lockers of a row with a named lock, the second to commit must fail. So if
+// any session has a named lock on the row, the redo names it too (mark_shared_lock). Such redo
+// fails only the placements that write or exclusively lock that row.
+
+#include <string>
+#include <vector>
+
+#include "txn/rows/key_read.h"
+#include "txn/transaction_services.h"
+
+namespace quorate {
+
+struct SharedRowLock {
+  TreeId tree = PageId::kNone;
+  std::uint32_t relation_id = 0;
+  std::string key;
+};
+
+// Returns the locks on rows that any session now holds by name. Takes a round trip.
+Result<std::vector<SharedRowLock>> select_named_rows(Writer& writer, ClientFiber& fiber,
+                                                     std::vector<SharedRowLock> locks);
+
+// Returns whether new_view differs from view in a leaf of read only by shared locks that do not
+// conflict with read.
+Result<bool> has_only_compatible_locks(TransactionServices& services, ReadView& view,
+                                       ReadView& new_view, const KeyRead& read, PageRead leaf);
+
+}  // namespace quorate

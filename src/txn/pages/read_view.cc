@@ -1,0 +1,184 @@
+#include "txn/pages/read_view.h"
+
+#include <algorithm>
+
+#include "base/probe.h"
+#include "btree/search.h"
+#include "txn/conflict_error.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t kMaxOldPageCount = 128;
+
+PageHandle make_handle(PageId id, CommittedPage page) {
+  return {.id = id, .version = page.version, .image = std::move(page.image), .is_committed = true};
+}
+
+bool has_failed(const PageFetch& fetch) {
+  return fetch.result && !*fetch.result;
+}
+
+}  // namespace
+
+ReadView::ReadView(PageReader& reader, ClientFiber& fiber, Visibility visibility,
+                   OpenSnapshot start)
+    : reader_(reader),
+      fiber_(fiber),
+      start_(std::move(start)),
+      visibility_(visibility),
+      may_speculate_(visibility != Visibility::kCommitted && start_.state->has_speculations) {}
+
+void ReadView::move_to(SyncPointRef point) {
+  CHECK(predecessors_.empty() && !has_fixed_snapshot_);
+  sync_point_ = std::move(point);
+  snapshot_ = sync_point_->snapshot.get();
+  visibility_ = Visibility::kCommitted;
+  may_speculate_ = false;
+  included_commits_.remove_applied(*snapshot_);
+  shortcuts_.clear();
+  old_pages_.clear();
+}
+
+bool ReadView::has_version(PageRead read) {
+  if (reader_.find_newest_version(read.page) != read.version) return false;
+  if (may_speculate_) leaf_reads_.push_back(read);
+  return true;
+}
+
+Result<void> ReadView::check_for_changes() {
+  if (visibility_ == Visibility::kCommitted) return {};
+  const MonitorScope lock = reader_.acquire_lock();
+  if (!reader_.has_changed_since(start_)) return {};
+  if (predecessors_.empty()) {
+    visibility_ = Visibility::kCommitted;
+    may_speculate_ = false;
+    return {};
+  }
+  PROBE("txn.restarted_after_suspension");
+  return request_restart();
+}
+
+Failure ReadView::request_restart() {
+  needs_restart_ = true;
+  constexpr std::string_view kCause = "a change that requires the transaction to start over";
+  return fiber_.get_restartable_view() == this ? make_restart_error(kCause)
+                                               : make_conflict_error(kCause);
+}
+
+// Returns the newest version of page if the view had it at its start.
+std::optional<PageHandle> ReadView::find_unchanged_page(PageId page, const PageEntry& entry) {
+  const bool sees_undecided = visibility_ != Visibility::kCommitted;
+  if (sees_undecided && has_lost_versions()) return std::nullopt;
+  if (included_commits_.has_writer_recovered()) return std::nullopt;
+
+  const CommittedPage& committed = entry.newest;
+  const UndecidedAccess* const write = sees_undecided || !included_commits_.is_empty()
+                                           ? entry.find_readable_write(max_change_count_)
+                                           : nullptr;
+  // A committed leaf under an undecided internal page is a root that is being split.
+  if (write != nullptr &&
+      (write->page->image->is_leaf() || !committed.image || committed.image->is_leaf())) {
+    if (!sees_undecided || write->change_count > start_.undecided_change_count) return std::nullopt;
+    if (std::ranges::find(predecessors_, write->attempt) == predecessors_.end()) {
+      predecessors_.push_back(write->attempt);
+    }
+    const PageAccess& access = *write->page;
+    return PageHandle{.id = page, .version = access.base_version + 1, .image = access.image};
+  }
+  if (!committed.image || !snapshot_->includes(committed.origin)) return std::nullopt;
+  committed.image->prefetch_header();
+  return make_handle(page, committed);
+}
+
+Result<PageHandle> ReadView::read_page(PageId page) {
+  reader_.get_monitor().allow_preemption();
+  std::optional<PageHandle> handle = reader_.visit_page(
+      page, [&](const PageEntry& entry) { return find_unchanged_page(page, entry); });
+  if (!handle) handle = TRY(read_changed_page(page));
+  if (may_speculate_ && handle->image->is_leaf()) leaf_reads_.push_back({page, handle->version});
+  return std::move(*handle);
+}
+
+// Reads a page that is not cached, or may have changed since the view was taken.
+Result<PageHandle> ReadView::read_changed_page(PageId page) {
+  const MonitorScope lock = reader_.acquire_lock();
+  TRY(check_for_changes());
+  const Snapshot& snapshot = *snapshot_;
+  if (!included_commits_.is_empty()) {
+    if (auto handle = included_commits_.read_page(fiber_, snapshot, page, point_key_)) {
+      return std::move(*handle);
+    }
+  }
+  if (const CommittedPage* const cached = reader_.find_at(page, snapshot)) {
+    return make_handle(page, *cached);
+  }
+  // No undecided attempt had written the page when the view was taken, so from here on the version
+  // at the snapshot is right even if the wait brings changes.
+  if (const auto old = old_pages_.find(page);
+      old != old_pages_.end() && !has_failed(*old->second)) {
+    return make_handle(page, TRY(wait_for_page(std::shared_ptr(old->second))));
+  }
+  if (const auto load =
+          reader_.find_newest(page) == nullptr ? reader_.try_load_page(page) : nullptr) {
+    // The load uses the writer's applied snapshot, which storage may not retain after a pause.
+    if (const auto newest = wait_for_page(load);
+        !newest && newest.error()->code != ErrorCode::kSnapshotTooOld) {
+      return Failure(newest.error());
+    }
+    if (const CommittedPage* const loaded = reader_.find_at(page, snapshot)) {
+      return make_handle(page, *loaded);
+    }
+  }
+  PROBE("txn.fetched_old_version");
+  return make_handle(page, TRY(wait_for_page(fetch_old_versions(page))));
+}
+
+// Only the newest version of a page shows whether an older one is needed. So the hint loads that,
+// and the first page that needs an older one starts the fetches for the pages after it.
+std::shared_ptr<PageFetch> ReadView::fetch_old_versions(PageId page) {
+  if (old_pages_.size() >= kMaxOldPageCount) old_pages_.clear();
+  std::shared_ptr<PageFetch> fetch = old_pages_[page] = reader_.fetch_page(page, *snapshot_);
+  const std::span next_pages(std::ranges::find(hinted_pages_, page), hinted_pages_.end());
+  for (const PageId next_page : next_pages.first(std::min(next_pages.size(), kMaxOldPageCount))) {
+    if (!old_pages_.contains(next_page) && reader_.find_at(next_page, *snapshot_) == nullptr) {
+      old_pages_[next_page] = reader_.fetch_page(next_page, *snapshot_);
+    }
+  }
+  return fetch;
+}
+
+void ReadView::prefetch_pages(std::span<const PageId> pages) {
+  if (pages.size() > 1) hinted_pages_.assign(pages.begin(), pages.end());
+  reader_.prefetch_pages(pages);
+}
+
+Result<void> ReadView::load_leaves(TreeId tree, std::span<const std::string_view> keys) {
+  const MonitorScope unlock(nullptr);
+  const std::vector<PageId> leaves = TRY(list_leaves(*this, tree, keys));
+  prefetch_pages(leaves);
+  const auto has_image = [](const PageEntry& entry) { return entry.newest.image != nullptr; };
+  for (const PageId leaf : leaves) {
+    if (!reader_.visit_page(leaf, has_image)) TRY(read_newest_page(leaf));
+  }
+  return {};
+}
+
+Result<PageHandle> ReadView::read_newest_page(PageId page) {
+  const MonitorScope lock = reader_.acquire_lock();
+  while (true) {
+    if (const CommittedPage* const cached = reader_.find_newest(page)) {
+      return make_handle(page, *cached);
+    }
+    TRY(fiber_.wait_until_available());
+    TRY(wait_for_page(reader_.try_load_page(page)));
+  }
+}
+
+Result<CommittedPage> ReadView::wait_for_page(const std::shared_ptr<PageFetch>& fetch) {
+  TRY(fiber_.wait_interruptibly(fetch->on_result, [&] { return fetch->result.has_value(); }));
+  CHECK(fetch->result);
+  return *fetch->result;
+}
+
+}  // namespace quorate

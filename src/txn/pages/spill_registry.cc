@@ -1,0 +1,88 @@
+#include "txn/pages/spill_registry.h"
+
+#include "base/codec.h"
+#include "base/probe.h"
+#include "btree/merge.h"
+#include "txn/conflict_error.h"
+#include "txn/internal_records.h"
+#include "txn/internal_trees.h"
+#include "txn/runner.h"
+
+namespace quorate {
+namespace {
+
+// Keeps an entry below kMaxEntryBytes.
+constexpr std::size_t kPagesPerEntry = 256;
+
+Result<void> free_pages(PageSource& source, std::span<const PageId> pages) {
+  source.prefetch_pages(pages);
+  for (const PageId page : pages) {
+    PROBE("txn.freed_spilled_page");
+    free_page(source, TRY(source.read_page(page)));
+  }
+  return {};
+}
+
+}  // namespace
+
+WriterEpoch SpillRegistry::get_writer_epoch() const {
+  return {.slot = services_.writer.get_slot(), .epoch = services_.writer.get_epoch()};
+}
+
+Result<void> SpillRegistry::register_pages(TreeId commit_marker, const std::vector<PageId>& pages,
+                                           std::uint64_t recovery_count) {
+  open_commit_markers_.insert(commit_marker);
+  return Runner(services_).run_prerequisite([&](PageTransaction& transaction) -> Result<void> {
+    // F2: after a lost epoch, another process may have allocated the same ids for live pages.
+    if (services_.writer.get_pipeline().get_recovery_count() != recovery_count) {
+      return make_conflict_error("a recovery of this writer");
+    }
+    SpillEntry entry{.commit_marker = commit_marker, .writer_epoch = get_writer_epoch()};
+    for (std::span rest = pages; !rest.empty(); rest = rest.subspan(entry.pages.size())) {
+      entry.pages.assign(rest.begin(), std::ranges::next(rest.begin(), kPagesPerEntry, rest.end()));
+      TRY(transaction.put(kSpilledPageTree, make_spill_key(commit_marker, rest.front()),
+                          encode(entry)));
+    }
+    return {};
+  });
+}
+
+bool SpillRegistry::is_reclaimable(const SpillEntry& entry) const {
+  if (entry.writer_epoch == get_writer_epoch())
+    return !open_commit_markers_.contains(entry.commit_marker);
+  const EntryHeader& applied = services_.writer.get_applier().get_applied(entry.writer_epoch.slot);
+  return applied.position.epoch > entry.writer_epoch.epoch &&
+         (entry.writer_epoch.slot == get_writer_epoch().slot ||
+          applied.kind == EntryKind::kCloseMarker);
+}
+
+Result<std::optional<SpillEntry>> SpillRegistry::find_reclaimable_entry(
+    Transaction& transaction) const {
+  for (KeyRange range;;) {
+    const auto cursor =
+        transaction.scan(kSpilledPageTree, range, ScanDirection::kForward, ReadMode::kSnapshot);
+    if (!TRY(cursor->advance())) return std::nullopt;
+    SpillEntry entry = TRY(decode<SpillEntry>(cursor->get_value()));
+    if (is_reclaimable(entry)) return entry;
+    range.begin = make_spill_key(get_next_page(entry.commit_marker), PageId::kNone);
+  }
+}
+
+// Entries can be small, and a commit for each would tie the rate to the latency of the network.
+Result<bool> SpillRegistry::reclaim_pages(PageTransaction& transaction) {
+  std::size_t page_count = 0;
+  while (page_count < kPagesPerEntry) {
+    const std::optional<SpillEntry> entry = TRY(find_reclaimable_entry(transaction));
+    if (!entry) break;
+    page_count += entry->pages.size();
+    TRY(transaction.erase(kSpilledPageTree,
+                          make_spill_key(entry->commit_marker, entry->pages.front())));
+    // Validated, because the commit may be undecided or after the snapshot.
+    if (TRY(transaction.get(entry->commit_marker, "", ReadMode::kValidated))) continue;
+    TRY(transaction.restructure(
+        kSpilledPageTree, [&](PageSource& source) { return free_pages(source, entry->pages); }));
+  }
+  return page_count > 0;
+}
+
+}  // namespace quorate

@@ -1,0 +1,89 @@
+#include "txn/rows/read_log.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t kInitialCapacity = 8;
+
+}  // namespace
+
+class ReadLog::LoggingCursor final : public Cursor {
+ public:
+  LoggingCursor(ReadLog& log, std::unique_ptr<Cursor> cursor, KeyRead read, ScanDirection direction)
+      : log_(log), cursor_(std::move(cursor)), read_(std::move(read)), direction_(direction) {
+    add_to_log();
+  }
+  LoggingCursor(const LoggingCursor&) = delete;
+  LoggingCursor& operator=(const LoggingCursor&) = delete;
+
+  // The transaction does not depend on the entries after the last one that it saw.
+  ~LoggingCursor() override {
+    if (!is_at_entry_ || !is_logged()) return;
+    KeyRange& range = log_.get_reads_from(number_).front().range;
+    if (direction_ == ScanDirection::kForward) {
+      range.end = get_next_key(cursor_->get_key());
+    } else {
+      range.begin = cursor_->get_key();
+    }
+  }
+
+  Result<bool> advance() override {
+    if (log_.is_full()) [[unlikely]] {
+      TRY(log_.handle_overflow_());
+    }
+    if (!is_logged()) [[unlikely]] {
+      add_to_log();
+    }
+    log_.current_number_ = number_;
+    is_at_entry_ = false;
+    is_at_entry_ = TRY(cursor_->advance());
+    return is_at_entry_;
+  }
+
+  [[nodiscard]] std::string_view get_key() const override { return cursor_->get_key(); }
+  [[nodiscard]] std::string_view get_value() const override { return cursor_->get_value(); }
+
+ private:
+  void add_to_log() {
+    number_ = log_.get_next_number();
+    log_.add_read(read_);
+  }
+
+  [[nodiscard]] bool is_logged() const { return number_ >= log_.dropped_count_; }
+
+  ReadLog& log_;
+  std::unique_ptr<Cursor> cursor_;
+  KeyRead read_;
+  ScanDirection direction_;
+  std::uint64_t number_ = 0;
+  bool is_at_entry_ = false;
+};
+
+KeyRead& ReadLog::add_read(KeyRead read) {
+  current_number_ = get_next_number();
+  reads_.reserve(kInitialCapacity);
+  return reads_.emplace_back(std::move(read));
+}
+
+std::unique_ptr<Cursor> ReadLog::log_cursor(std::unique_ptr<Cursor> cursor, KeyRead read,
+                                            ScanDirection direction) {
+  return std::make_unique<LoggingCursor>(*this, std::move(cursor), std::move(read), direction);
+}
+
+void ReadLog::drop_reads() {
+  dropped_count_ = get_next_number();
+  reads_.clear();
+  leaf_count_ = 0;
+  end_read();
+}
+
+void ReadLog::handle_leaf(const LeafRead& read) {
+  if (!current_number_) return;
+  auto& leaves = get_reads_from(*current_number_).front().leaves;
+  if (leaves.empty() || leaves.back().page != read.page) {
+    leaves.push_back({read.page, read.version, read.right_sibling});
+    ++leaf_count_;
+  }
+}
+
+}  // namespace quorate

@@ -1,0 +1,392 @@
+#include "txn/rows/row_placer.h"
+
+#include <absl/container/btree_map.h>
+
+#include "base/probe.h"
+#include "btree/range_comparison.h"
+#include "btree/search.h"
+#include "btree/split.h"
+#include "txn/conflict_error.h"
+#include "txn/internal_trees.h"
+#include "txn/locks/key_markers.h"
+
+namespace quorate {
+namespace {
+
+using enum KeyRead::LeafConflict;
+
+constexpr std::size_t kMaxReportedLeafCount = 32;
+// Scanning a leaf takes about as long as this many reads or writes of one key.
+constexpr std::size_t kOperationsPerLeaf = 32;
+
+// A key that is inserted and erased again changes no leaf, so its absence needs a vote of its own.
+bool writes_leaf(const KeyRead& read, const RowBuffer& writes) {
+  if (!read.is_written) return false;
+  const RowBuffer::Write& write = *writes.find_write(read.tree, read.range.begin);
+  return write.value || write.previous == nullptr;
+}
+
+// Returns whether the transaction can lose on the leaves of read.
+bool is_checked(const KeyRead& read) {
+  return read.on_leaf_conflict == kFail ||
+         (read.mode == ReadMode::kValidated && read.kind != KeyRead::Kind::kPresence);
+}
+
+// Separates a row from those that concurrent transactions have written, so that they share no page.
+Result<void> isolate_row(const KeyRead& read, PageTransaction& target) {
+  if (read.mode != ReadMode::kExclusive || read.has_same_leaves(target.get_view())) return {};
+  return target.restructure(read.tree, [&](PageSource& source) {
+    return split_around_key(source, read.tree, read.range.begin);
+  });
+}
+
+}  // namespace
+
+bool RowPlacer::is_atomic() const {
+  std::size_t operation_count = writes_.size();
+  for (const KeyRead& read : transaction_.get_reads()) {
+    if (read.is_plain && !transaction_.get_options().is_replayed) continue;
+    operation_count += read.leaves.size() > 1 ? read.leaves.size() * kOperationsPerLeaf : 1;
+  }
+  return operation_count <= services_.limits.max_atomic_operation_count;
+}
+
+Result<void> RowPlacer::load_leaves() {
+  absl::InlinedVector<std::string_view, 4> keys;
+  for (std::size_t index = 0; index < writes_.size(); ++index) {
+    const TreeId tree = writes_[index]->tree;
+    keys.push_back(writes_[index]->key);
+    if (index + 1 < writes_.size() && writes_[index + 1]->tree == tree) continue;
+    TRY(view_.load_leaves(tree, keys));
+    keys.clear();
+  }
+  return {};
+}
+
+Result<void> RowPlacer::place_rows(PageTransaction& target) {
+  PROBE("txn.placed_rows");
+  conflict_.reset();
+  restructured_leaf_ = PageId::kNone;
+  const std::span<const KeyRead> reads = transaction_.get_reads();
+  has_same_schema_ = target.get_schema_version() == transaction_.get_schema_version();
+  target.inherit_start(transaction_.get_pages());
+  if (target.has_writer_recovered()) return record_conflict(AbortCause::kWriterRecovered);
+  if (transaction_.has_barrier()) target.mark_schema_change(kBarrierTree);
+  if (is_atomic()) {
+    PROBE("txn.placed_rows_without_yield");
+    target.disable_yielding();
+    target.disable_spilling();
+  }
+
+  for (auto write = writes_.begin(); write != writes_.end();) {
+    const TreeId tree = (*write)->tree;
+    TRY(check_schema(tree));
+    write = std::ranges::upper_bound(write, writes_.end(), tree, {}, &RowBuffer::Write::tree);
+  }
+  const bool is_replayed = transaction_.get_options().is_replayed;
+  TRY(check_reads(target, /*requires_same_reads=*/false));
+  if (const auto guard = TRY(transaction_.get_guards().add_to_attempt(target))) {
+    return record_conflict(guard->first, guard->second);
+  }
+  TRY(confirm_snapshot_reads(target));
+  TRY(transaction_.confirm_plain_reads_in(target));
+  for (const KeyRead& read : reads) {
+    if (!is_replayed && read.on_leaf_conflict == kMoveToNewLeaf)
+      TRY(move_generated_key(read, target));
+    if (!is_replayed && read.on_leaf_conflict == kIsolate) TRY(isolate_row(read, target));
+  }
+  if (Rebaser* const rebaser = target.find_rebaser()) record_reads(*rebaser);
+  TRY(target.apply_sorted_writes(writes_, [&](const RowBuffer::Write& write) {
+    return check_absent_key(write, target.get_view());
+  }));
+  return transaction_.log_shared_locks(target);
+}
+
+Result<void> RowPlacer::check_reads(PageTransaction& target, bool requires_same_reads) {
+  const std::span<const KeyRead> reads = transaction_.get_reads();
+  const bool is_replayed = transaction_.get_options().is_replayed;
+  for (const KeyRead& read : reads) {
+    if (is_replayed || read.on_leaf_conflict != kFail) continue;
+    TRY(target.check_for_interrupt());
+    TRY(check_leaves(read, target.get_view()));
+  }
+  for (const KeyRead& read : reads) {
+    if (!is_replayed && read.on_leaf_conflict == kIsolate) TRY(check_watch(read, target));
+  }
+  const bool omits_leaf_check = has_unchecked_leaf(target.get_view());
+  const bool compares_all_reads = requires_same_reads || (omits_leaf_check && is_replayed);
+  for (const KeyRead& read : reads) {
+    if (read.mode < ReadMode::kSnapshot) continue;
+    // Derived writes depend only on point reads. A range may cover the rows of other lock holders.
+    const bool may_locate_entry =
+        omits_leaf_check && read.kind != KeyRead::Kind::kRange && !read.is_plain;
+    if (may_locate_entry || compares_all_reads || read.mode > ReadMode::kSnapshot)
+      TRY(check_keys(read, target));
+  }
+  return check_searches(target,
+                        transaction_.validates_first_statement() ||
+                            (requires_same_reads && !transaction_.get_options().is_read_committed));
+}
+
+Result<void> RowPlacer::check_searches(PageTransaction& target, bool checks_all) {
+  const std::span<const KeyRead> reads = transaction_.get_reads();
+  std::optional<TreeKeySet> untracked_keys;
+  ReadView& new_view = target.get_view();
+  for (const KeyRead& search : reads) {
+    if (search.mode != ReadMode::kSkipping || (!checks_all && !search.is_validated_search))
+      continue;
+    TRY(check_schema(search.tree));
+    if (!search.has_same_leaves(new_view)) {
+      if (!untracked_keys) untracked_keys = list_untracked_keys(reads);
+      if (const auto key = TRY(search.find_missed_key(view_, new_view, target, *untracked_keys))) {
+        return record_conflict(search.tree, TRY(find_position(new_view, search.tree, *key)).page.id,
+                               &search);
+      }
+    }
+    if (repeats_reads_) TRY(search.validate_in(target));
+  }
+  return {};
+}
+
+Result<bool> RowPlacer::try_move_reads(PageTransaction& target) {
+  has_same_schema_ = true;
+  repeats_reads_ = false;
+  const TransactionOptions& options = transaction_.get_options();
+  if (Result<void> result = check_reads(target, !options.is_read_committed || options.is_replayed);
+      !result) {
+    if (conflict_) return false;
+    return Failure(std::move(result.error()));
+  }
+  std::vector<std::pair<KeyRead*, PageRead>> new_leaves;
+  for (KeyRead& read : transaction_.get_reads()) {
+    if (read.on_leaf_conflict == kIgnore || read.on_leaf_conflict == kIsolate ||
+        read.has_same_leaves(target.get_view())) {
+      continue;
+    }
+    if (read.kind == KeyRead::Kind::kRange) return false;
+    const PageHandle leaf = TRY(find_position(target.get_view(), read.tree, read.range.begin)).page;
+    new_leaves.emplace_back(&read,
+                            PageRead{leaf.id, leaf.version, leaf.image->get_right_sibling()});
+  }
+  for (const auto& [read, leaf] : new_leaves) {
+    read->leaves = {leaf};
+  }
+  return true;
+}
+
+// The checks of its row should already have failed the erase of an entry that another transaction
+// has removed.
+Result<void> RowPlacer::check_absent_key(const RowBuffer::Write& write, ReadView& new_view) {
+  const ReadView::PointRead point_read(view_, write.key);
+  if (!TRY(find_position(view_, write.tree, write.key)).has_key(write.key)) return {};
+  return record_conflict(write.tree, TRY(find_position(new_view, write.tree, write.key)).page.id);
+}
+
+// These reads were checked in the view of the placement, not through its operations. Writing an
+// entry records its key.
+void RowPlacer::record_reads(Rebaser& rebaser) const {
+  const bool is_replayed = transaction_.get_options().is_replayed;
+  for (const KeyRead& read : transaction_.get_reads()) {
+    if (read.mode < ReadMode::kSnapshot) continue;
+    const bool is_written =
+        read.kind != KeyRead::Kind::kRange &&
+        transaction_.get_writes().find_write(read.tree, read.range.begin) != nullptr;
+    if (is_written && (is_replayed || read.on_leaf_conflict == kIgnore)) continue;
+    rebaser.exclude_tree(read.tree);
+    for (const PageRead& leaf : read.leaves) {
+      if (is_replayed) rebaser.record_leaf(leaf);
+    }
+  }
+}
+
+// Equal values do not show that no other transaction has written or locked a row. It may have moved
+// the row's index entry, or added one to a new index.
+bool RowPlacer::has_unchecked_leaf(ReadView& new_view) const {
+  const bool is_replayed = transaction_.get_options().is_replayed;
+  return std::ranges::any_of(transaction_.get_reads(), [&](const KeyRead& read) {
+    return (is_replayed ? read.on_leaf_conflict != kIgnore
+                        : read.on_leaf_conflict == kIsolate &&
+                              transaction_.get_isolated_key(read).has_earlier_use) &&
+           !read.has_same_leaves(new_view);
+  });
+}
+
+Result<void> RowPlacer::check_schema(TreeId tree) {
+  if (has_same_schema_) return {};
+  const MonitorScope lock = writer_.acquire_lock();
+  const SchemaTracker& schema = writer_.get_pipeline().get_schema();
+  if (!schema.has_changed_since(tree, transaction_.get_schema_version())) return {};
+  return record_conflict(AbortCause::kSchemaChanged);
+}
+
+// Of two concurrent transactions that write one table leaf, at most one commits.
+Result<void> RowPlacer::check_leaves(const KeyRead& read, ReadView& new_view) {
+  TRY(check_schema(read.tree));
+  for (const PageRead& leaf : read.leaves) {
+    if (read.follows_leaf_change) return record_conflict(read.tree, leaf.page);
+    if (leaf.page == restructured_leaf_ || new_view.has_version(leaf)) continue;
+    if (!TRY(is_only_restructured(view_, new_view, read.tree, leaf.page))) {
+      if (TRY(has_only_compatible_locks(services_, view_, new_view, read, leaf))) continue;
+      return record_conflict(read.tree, leaf.page);
+    }
+    PROBE("txn.placed_after_restructuring");
+    restructured_leaf_ = leaf.page;
+  }
+  return {};
+}
+
+// Of two concurrent transactions that write or lock one row, at most one commits.
+Result<void> RowPlacer::check_watch(const KeyRead& read, PageTransaction& target) {
+  TRY(target.check_for_interrupt());
+  TRY(check_schema(read.tree));
+  ReadView& new_view = target.get_view();
+  if (read.has_same_leaves(new_view)) return {};
+  const auto [leaf, index] = TRY(find_position(new_view, read.tree, read.range.begin));
+  if (transaction_.get_isolated_key(read).watch->is_unused_until({leaf.id, leaf.version, index},
+                                                                 read.mode)) {
+    return {};
+  }
+  // A speculation has no redo.
+  if (new_view.is_speculative()) return new_view.request_restart();
+  PROBE("txn.watched_row_used");
+  return record_conflict(read.tree, leaf.id, &read);
+}
+
+// A connection's generated keys ascend, so its next ones find the new leaf too.
+Result<void> RowPlacer::move_generated_key(const KeyRead& read, PageTransaction& target) {
+  if (read.has_same_leaves(target.get_view()) ||
+      TRY(is_only_restructured(view_, target.get_view(), read.tree, read.leaves.front().page))) {
+    return {};
+  }
+  return target.restructure(read.tree, [&](PageSource& source) -> Result<void> {
+    const PageId leaf = TRY(find_position(source, read.tree, read.range.begin)).page.id;
+    if (target.has_allocated(leaf)) return {};
+    PROBE("txn.moved_generated_key");
+    if (TRY(split_around_gap(source, read.tree, read.range.begin))) return {};
+    return record_conflict(read.tree, leaf);
+  });
+}
+
+Result<void> RowPlacer::check_keys(const KeyRead& read, PageTransaction& target) {
+  if (const std::optional<std::string> key = TRY(find_changed_key(read, target))) {
+    PROBE("txn.validated_key_changed");
+    return record_conflict(read.tree,
+                           TRY(find_position(target.get_view(), read.tree, *key)).page.id);
+  }
+  if (!repeats_reads_) return {};
+  if (read.mode == ReadMode::kSnapshot || writes_leaf(read, transaction_.get_writes())) return {};
+  return read.repeat_in(target);
+}
+
+// Reads that are unchanged in target are confirmed with it. Otherwise the sync point tells whether
+// the change came before the transaction or after it.
+Result<void> RowPlacer::confirm_snapshot_reads(PageTransaction& target) {
+  const FreshnessCheck& freshness = transaction_.get_pages().get_freshness();
+  for (const KeyRead& read : transaction_.get_reads()) {
+    if (!freshness.is_unconfirmed()) break;
+    if (read.mode != ReadMode::kSnapshot) continue;
+    const bool is_changed = freshness.has_sync_point() || TRY(find_changed_key(read, target));
+    TRY(is_changed ? transaction_.confirm_execution() : read.repeat_in(target));
+  }
+  if (!freshness.is_unconfirmed()) target.get_freshness().set_fresh();
+  return {};
+}
+
+Result<std::optional<std::string>> RowPlacer::find_changed_key(const KeyRead& read,
+                                                               PageTransaction& target) {
+  ReadView& new_view = target.get_view();
+  TRY(target.check_for_interrupt());
+  TRY(check_schema(read.tree));
+  if (read.has_same_leaves(new_view)) return std::nullopt;
+  if (read.is_key_check()) {
+    const TreeKey marker = locate_marker(read.tree, read.range.begin);
+    if (TRY(has_key_marker_changed(view_, new_view, marker)) ||
+        services_.marker_notices.has_changed_since(marker, view_.get_snapshot())) {
+      return read.range.begin;
+    }
+  }
+  return read.find_changed_key(view_, new_view, target);
+}
+
+Failure RowPlacer::record_conflict(TreeId tree, PageId page, const KeyRead* queue_read) {
+  const MonitorScope lock = writer_.acquire_lock();
+  conflict_ = {{.page = page,
+                .conflicting_slot = writer_.get_reader().find_last_writer(page),
+                .speculation_author = writer_.get_pipeline().get_speculations().find_author(page)},
+               tree,
+               queue_read};
+  return make_conflict_error("a concurrent update");
+}
+
+Failure RowPlacer::record_conflict(AbortCause cause) {
+  conflict_ = {.reason = {.cause = cause}};
+  return make_conflict_error("a change of the schema or of the writer's epoch");
+}
+
+void RowPlacer::record_first_changed_leaf() {
+  for (const KeyRead& read : transaction_.get_reads()) {
+    const bool is_lost_search = read.mode == ReadMode::kSkipping && transaction_.has_stale_search();
+    if (!is_checked(read) && !is_lost_search) continue;
+    for (const PageRead& leaf : read.leaves) {
+      if (writer_.get_reader().find_newest_version(leaf.page) > leaf.version) {
+        record_conflict(read.tree, leaf.page, is_lost_search ? &read : nullptr);
+        return;
+      }
+    }
+  }
+}
+
+WriteSet RowPlacer::list_checked_leaves() const {
+  absl::btree_map<PageId, PageAccess> accesses;
+  // Reserving a parent's leaf delays its other users, so only a loss on a parent justifies it.
+  const bool has_lost_key_check = std::ranges::any_of(
+      transaction_.get_reads(),
+      [&](const KeyRead& read) { return read.tree == conflict_->tree && read.is_key_check(); });
+  // The same applies to the leaves that the workers of a queue share.
+  const auto is_like_lost_read = [lost = conflict_->queue_read](const KeyRead& read) {
+    return lost != nullptr &&
+           (lost->mode == ReadMode::kSkipping ? read.mode == ReadMode::kSkipping
+                                              : read.on_leaf_conflict == kIsolate);
+  };
+  for (const KeyRead& read : transaction_.get_reads()) {
+    if (!is_checked(read) && !(has_lost_key_check && read.is_key_check()) &&
+        !is_like_lost_read(read))
+      continue;
+    for (const PageRead& leaf : read.leaves) {
+      const auto earlier = accesses.find(leaf.page);
+      const bool is_written =
+          read.mode == ReadMode::kExclusive || is_like_lost_read(read) ||
+          (earlier != accesses.end() && earlier->second.kind == RecordKind::kWrite);
+      accesses[leaf.page] = {.page = leaf.page,
+                             .tree = read.tree,
+                             .base_version = leaf.version,
+                             .base_right_sibling = leaf.right_sibling,
+                             .kind = is_written ? RecordKind::kWrite : RecordKind::kRead};
+    }
+  }
+  accesses.try_emplace(conflict_->reason.page,
+                       PageAccess{.page = conflict_->reason.page, .tree = conflict_->tree});
+  WriteSet leaves;
+  for (auto& [page, access] : accesses) {
+    leaves.pages.push_back(std::move(access));
+  }
+  return leaves;
+}
+
+void RowPlacer::report_lost_leaves() {
+  absl::btree_map<std::pair<TreeId, PageId>, std::vector<std::string_view>> keys_by_leaf;
+  for (const KeyRead& read : transaction_.get_reads()) {
+    if (read.on_leaf_conflict != kFail || read.kind == KeyRead::Kind::kRange) continue;
+    for (const PageRead& leaf : read.leaves) {
+      if (writer_.get_reader().find_newest_version(leaf.page) > leaf.version &&
+          keys_by_leaf.size() < kMaxReportedLeafCount) {
+        keys_by_leaf[{read.tree, leaf.page}].push_back(read.range.begin);
+      }
+    }
+  }
+  for (const auto& [leaf, keys] : keys_by_leaf) {
+    services_.conflicts.record_interactive_loss(leaf.first, leaf.second, keys);
+  }
+}
+
+}  // namespace quorate

@@ -1,0 +1,267 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+
+#include "txn/locks/shared_row_locks.h"
+#include "txn/rows/plain_reads.h"
+#include "txn/rows/row_buffer.h"
+
+namespace quorate {
+
+// A transaction that reads a snapshot, and keeps its reads and writes by key. RowPlacer turns them
+// into page redo at the commit, on the pages as they are then. See journal/row-placement.md.
+//
+// One that grows large or changes a schema moves its writes to private copies of the snapshot's
+// pages instead, and commits only if those are unchanged.
+class RowTransaction final : public Transaction {
+ public:
+  struct IsolatedKey {
+    std::size_t earlier_key_count = 0;
+    // The watch does not cover the reads before this one.
+    std::uint64_t first_read_number = 0;
+    std::shared_ptr<const RowWatch> watch;
+    // Another transaction may have written or exclusively locked the row between the snapshot and
+    // the start of watch.
+    bool has_earlier_use = false;
+  };
+
+  // Requires an available writer. options is as for PageTransaction.
+  RowTransaction(TransactionServices& services, ClientFiber& fiber,
+                 const TransactionOptions& options);
+
+  Result<void> begin_statement(StatementKind kind) override;
+  Result<void> begin_query(const QueryOptions& query) override;
+  Result<bool> advance_snapshot(bool may_move) override;
+  [[nodiscard]] bool can_advance_snapshot() const {
+    return is_buffering_ && !options_.is_serializable && !has_barrier_ && altered_trees_.empty();
+  }
+  std::unique_ptr<Transaction> copy_snapshot() override;
+  Result<void> confirm_statement() override;
+  // Also fails if an earlier statement has read stale data.
+  Result<void> confirm_all_reads() {
+    TRY(confirm_reads(0));
+    return confirm_statement();
+  }
+  Result<std::optional<std::string_view>> get(TreeId tree, std::string_view key,
+                                              ReadMode mode) override;
+  Result<bool> contains(TreeId tree, std::string_view key, ReadMode mode) override;
+  std::unique_ptr<Cursor> scan(TreeId tree, KeyRange range, ScanDirection direction,
+                               ReadMode mode) override;
+  void set_search_filter(const std::shared_ptr<const SearchFilter>& filter) override {
+    search_filter_ = filter;
+  }
+  Result<void> prefetch_keys(TreeId tree, std::span<const std::string_view> keys) override {
+    return pages_->prefetch_keys(tree, keys);
+  }
+  Result<double> estimate_leaf_count(TreeId tree, const KeyRange& range) override {
+    return pages_->estimate_leaf_count(tree, range);
+  }
+  Result<TreeSize> estimate_size(TreeId tree) override { return pages_->estimate_size(tree); }
+  Result<bool> insert(TreeId tree, std::string_view key, std::string_view value) override;
+  Result<void> put(TreeId tree, std::string_view key, std::string_view value) override;
+  Result<bool> erase(TreeId tree, std::string_view key) override;
+  Result<bool> insert_generated(TreeId tree, std::string_view key, std::string_view value) override;
+  Result<bool> insert_derived(TreeId tree, std::string_view key, std::string_view value) override;
+  Result<void> write_derived(TreeId tree, std::string_view key,
+                             std::optional<std::string_view> value) override;
+  Result<bool> isolate_key(TreeId tree, std::string_view key,
+                           const std::shared_ptr<const RowWatch>& watch) override;
+  Result<void> record_shared_lock(TreeId tree, std::uint32_t relation_id,
+                                  std::optional<std::string_view> key) override;
+  void record_row_lock(TreeId tree, std::string_view key, RowLockKind kind) override {
+    guards_.record_lock(tree, key, kind);
+    shared_lock_markers_.record_lock(tree, kind);
+    validates_later_reads_ |= kind == RowLockKind::kUniqueErase;
+  }
+  bool enforce_leaf_conflicts() override {
+    options_.is_replayed = false;
+    return guards_.arm_guards(*pages_);
+  }
+  Result<bool> may_have_written(TreeId tree, std::string_view key) override;
+  [[nodiscard]] std::optional<std::size_t> get_write_count() const override {
+    return is_buffering_ ? std::optional(writes_.get_write_count()) : std::nullopt;
+  }
+  void limit_visible_writes(std::optional<std::size_t> write_count) override {
+    writes_.limit_visible_writes(write_count);
+    pages_->set_writes_hidden(write_count.has_value());
+  }
+  Result<TreeId> create_tree() override;
+  Result<void> verify_tree(TreeId tree) override { return pages_->verify_tree(tree); }
+  Result<TreeId> salvage_tree(TreeId tree) override;
+  Result<void> drop_tree(TreeId tree) override;
+  SavepointId create_savepoint() override;
+  void roll_back_to(SavepointId savepoint) override;
+  void release_savepoint(SavepointId savepoint) override;
+  void mark_schema_change(TreeId tree) override;
+  [[nodiscard]] std::uint64_t get_schema_version() const override {
+    return pages_->get_schema_version();
+  }
+  Result<void> check_for_interrupt() override { return pages_->check_for_interrupt(); }
+
+  // Gives kValidated to the plain reads that the commit validates.
+  void mark_validated_reads();
+
+  // Ends the execution. Fails with kSerializationFailure if it is stale (W10). If that is still
+  // unconfirmed afterwards, the vote round can confirm it.
+  Result<void> finish_execution();
+
+  // Adds the shared locks that the redo must show to target. Requires finish_execution.
+  Result<void> log_shared_locks(PageTransaction& target) const;
+
+  // Makes target validate what the plain reads depend on, and set the markers of the shared locks.
+  // Fails with kSerializationFailure if a plain read is stale, or should have been validated.
+  Result<void> confirm_plain_reads_in(PageTransaction& target);
+
+  // Waits for the sync point, and fails with kSerializationFailure if the execution was stale.
+  Result<void> confirm_execution();
+
+  [[nodiscard]] const TransactionOptions& get_options() const { return options_; }
+  [[nodiscard]] PageTransaction& get_pages() { return *pages_; }
+
+  // Returns whether the commit needs RowPlacer. Otherwise get_pages has all that is to be
+  // committed. Requires finish_execution.
+  [[nodiscard]] bool has_buffered_work();
+  [[nodiscard]] std::span<KeyRead> get_reads() { return reads_.get_reads_from(0); }
+  // Returns whether the commit validates the kSkipping reads of the current statement.
+  [[nodiscard]] bool validates_searches() const {
+    return options_.is_read_committed && follows_row_lock_;
+  }
+  // Returns whether a kSkipping read has turned out to have missed an earlier commit.
+  [[nodiscard]] bool has_stale_search() const { return has_stale_search_; }
+  // Of a transaction on private pages: a leaf for which KeyRead::follows_leaf_change was set.
+  [[nodiscard]] std::optional<PageId> get_changed_leaf() const { return changed_leaf_; }
+  [[nodiscard]] bool validates_first_statement() const { return validates_first_statement_; }
+  // Returns whether it has marked kBarrierTree.
+  [[nodiscard]] bool has_barrier() const { return has_barrier_; }
+  [[nodiscard]] LockGuards& get_guards() { return guards_; }
+  [[nodiscard]] const RowBuffer& get_writes() const { return writes_; }
+  // Requires a read with kIsolate.
+  [[nodiscard]] const IsolatedKey& get_isolated_key(const KeyRead& read) const {
+    return isolated_keys_.at({read.tree, read.range.begin});
+  }
+
+ private:
+  struct Savepoint {
+    std::uint64_t first_read_number = 0;
+    std::size_t write_count = 0;
+    std::size_t altered_tree_count = 0;
+    std::size_t isolated_key_count = 0;
+    std::size_t shared_lock_count = 0;
+  };
+
+  // The current statement, if it may have plain reads.
+  struct PlainQuery {
+    std::uint64_t fingerprint = 0;
+    // Its snapshot is strong, or plain_reads_ has the statement.
+    bool is_covered = false;
+  };
+
+  void mark_isolated_reads();
+  // Returns whether the transaction now reads the newest snapshot of the writer.
+  Result<bool> try_move_to_newest_snapshot();
+  Result<bool> try_move_to(std::shared_ptr<PageTransaction> newer);
+  // Sets KeyRead::follows_leaf_change for the logged write or lock of one key.
+  Result<void> compare_with_first_snapshot(KeyRead& read);
+  void record_changed_leaf();
+  void take_snapshot(bool is_strong);
+  Result<void> renew_snapshot();
+  Result<void> finish_statement();
+  // Sets the markers at once, for a result on which the client can act without a commit.
+  Result<void> commit_shared_lock_markers();
+
+  [[nodiscard]] bool is_logging();
+  [[nodiscard]] bool reads_buffer() const {
+    return is_buffering_ || writes_.has_visibility_limit();
+  }
+  // Call before each read that is logged.
+  void request_statement_point(const KeyRead& read);
+  [[nodiscard]] ReadMode get_page_mode(const KeyRead& read) const;
+  // Returns whether the read is a search that a row lock of an earlier statement may protect.
+  [[nodiscard]] bool is_later_search(ReadMode mode) const {
+    return mode == ReadMode::kSkipping && validates_searches();
+  }
+  // Returns the read for a lock or validation that is requested with mode.
+  [[nodiscard]] KeyRead make_read(TreeId tree, KeyRead::Kind kind, ReadMode mode);
+  // Returns the value of key, and logs read unless the value is a buffered one.
+  Result<std::optional<std::string_view>> read_key(KeyRead read, std::string_view key);
+  // Like read_key, and then writes value if key is present, or absent, as expected.
+  Result<bool> write_if(KeyRead read, std::string_view key, std::optional<bool> expects_key,
+                        std::optional<std::string_view> value);
+  Result<bool> insert_key(TreeId tree, std::string_view key, std::string_view value,
+                          KeyRead::LeafConflict on_leaf_conflict);
+
+  // Call before each operation.
+  Result<void> enforce_limits();
+  Result<void> confirm_and_drop_reads();
+  // After a failure, the transaction still buffers.
+  Result<void> stop_buffering();
+  Result<void> move_to_pages();
+
+  // Sets is_stale_ if a read from first_number on, with a mode from min_mode to max_mode, gives
+  // another result at point.
+  Result<void> compare_reads(std::uint64_t first_number, const SyncPointRef& point,
+                             ReadMode min_mode, ReadMode max_mode = ReadMode::kExclusive);
+  Result<void> confirm_skipping_reads() override;
+  Result<void> confirm_reads(std::uint64_t first_number, ReadMode min_mode = ReadMode::kSkipping);
+  Failure make_stale_error();
+
+  TransactionServices& services_;
+  ClientFiber& fiber_;
+  TransactionOptions options_;
+  std::shared_ptr<PageTransaction> pages_;
+  // The snapshot at which the page checks start, if begin_query has replaced it in pages_.
+  std::shared_ptr<PageTransaction> first_pages_;
+  // The last leaf that was found to be the same in both.
+  PageId unchanged_leaf_ = PageId::kNone;
+  std::optional<PageId> changed_leaf_;
+
+  ReadLog reads_;
+  PlainReads plain_reads_{services_, fiber_, reads_};
+  std::shared_ptr<const SearchFilter> search_filter_;
+  RowBuffer writes_;
+  std::vector<TreeId> altered_trees_;
+  bool is_buffering_;
+  bool has_barrier_ = false;
+  MergeScheduler::Token merge_registration_;
+  MergeScheduler::Token merge_postponement_;
+  std::vector<Savepoint> savepoints_;
+
+  // Since the snapshot was taken.
+  std::size_t statement_count_ = 0;
+  std::uint64_t first_read_of_statement_ = 0;
+  std::uint64_t first_read_of_second_statement_ = 0;
+  bool validates_first_statement_ = false;
+  // Because of an earlier lock, the statement keeps the snapshot but must not miss later commits.
+  bool follows_lock_ = false;
+  bool has_advanced_snapshot_ = false;
+  StatementKind statement_kind_ = StatementKind::kRead;
+  // begin_query has given the current statement the newest snapshot of the writer.
+  bool has_statement_snapshot_ = false;
+  std::optional<PlainQuery> plain_query_;
+  // It holds a lock for which PostgreSQL may block others without a trace here, so no later read is
+  // plain: that of a locking clause, an erased key, a client-chosen key or a schema change.
+  bool validates_later_reads_ = false;
+  // An insertion has found its key.
+  bool has_duplicate_key_ = false;
+  // Set while the kSkipping reads of such a statement are unconfirmed.
+  SyncPointRef statement_point_;
+  MonotonicTime last_confirmation_time_;
+  MonotonicTime last_move_time_;
+  bool has_tried_to_write_ = false;
+  // That was so before the current statement.
+  bool follows_write_ = false;
+  // It has written or locked a key. A rollback keeps this.
+  bool has_row_lock_ = false;
+  // That was so before the current statement.
+  bool follows_row_lock_ = false;
+  bool is_stale_ = false;
+  bool has_stale_search_ = false;
+  absl::btree_map<TreeKey, IsolatedKey> isolated_keys_;
+  std::vector<SharedRowLock> shared_locks_;
+  LockGuards guards_{services_, fiber_};
+  SharedLockMarkers shared_lock_markers_;
+};
+
+}  // namespace quorate
