@@ -1,4 +1,4 @@
-# Profile-guided optimization (journal/profile-guided-optimization.md). `make profile` records
+# Profile-guided optimization (journal/decisions/profile-guided-optimization.md). `make profile` records
 # quorate.profdata. A function that has changed since then is compiled as if there were no profile.
 set(QUORATE_PROFILE "use" CACHE STRING "none, generate or use")
 

@@ -7,20 +7,20 @@ related bug. The confirmed open bugs are the [known issues](../docs/known-issues
 
 | Lead | Suspicion | Outcome |
 |---|---|---|
-| 1 | A replica serves an outdated page if it also lost the directory entry | Reproduced, and [partly fixed](lead-01-lost-checkpoint-file.md). [One read error](new-ingestion-read-error.md) caused the same, and is fixed |
-| 2 | Damage in a WAL's last frame, or under a checkpoint, hides a loss | Reproduced and fixed: [the frame](lead-02-damaged-last-wal-frame.md), [the checkpoint](lead-02-damaged-checkpoint-hides-loss.md) |
-| 3 | RocksDB 7.8.3 can delete a manifest or abort on a full disk; six damaged manifests need manual editing | The deletion is [fixed](lead-03-full-disk-deletes-files.md). The abort did not reproduce. The manual step remains |
+| 1 | A replica serves an outdated page if it also lost the directory entry | Reproduced, and [partly fixed](bugs/lead-01-lost-checkpoint-file.md). [One read error](bugs/ingestion-read-error.md) caused the same, and is fixed |
+| 2 | Damage in a WAL's last frame, or under a checkpoint, hides a loss | Reproduced and fixed: [the frame](bugs/lead-02-damaged-last-wal-frame.md), [the checkpoint](bugs/lead-02-damaged-checkpoint-hides-loss.md) |
+| 3 | RocksDB 7.8.3 can delete a manifest or abort on a full disk; six damaged manifests need manual editing | The deletion is [fixed](bugs/lead-03-full-disk-deletes-files.md). The abort did not reproduce. The manual step remains |
 | 4 | A process resumed from a memory snapshot repeats votes; a stopped clock breaks the 1 s bound | No recorded attempt. Both are documented limits |
-| 5 | Variants of other bugs | Reproduced and fixed: [table rows](new-separator-survives-in-table.md), [index builds](new-merge-of-spilled-index-build.md), [a portal](new-suspended-portal-reads-two-snapshots.md), and [a moving snapshot](new-repeatable-read-snapshot-moves.md). A restore from an overwritten repository is [refused](admin-02-mixed-histories.md) |
-| 6 | A null snapshot after `Writer::handle_sync_completion`; `disable_spilling` still spills | The first did not show, and seems to need message loss. The second is [fixed](other-14-savepoints-prevent-spilling.md) |
-| 7 | One client exhausts a writer's memory or stalls it | Reproduced. [Scripts](new-simple-query-retains-every-plan.md) and [cursors](new-cursor-buffers-bypass-memory-limit.md) are fixed. Uncommitted pages, messages and the syntax tree of one statement are still outside `writer_work_mem_mb` |
+| 5 | Variants of other bugs | Reproduced and fixed: [table rows](bugs/separator-survives-in-table.md), [index builds](bugs/merge-of-spilled-index-build.md), [a portal](bugs/suspended-portal-reads-two-snapshots.md), and [a moving snapshot](bugs/repeatable-read-snapshot-moves.md). A restore from an overwritten repository is [refused](bugs/admin-02-mixed-histories.md) |
+| 6 | A null snapshot after `Writer::handle_sync_completion`; `disable_spilling` still spills | The first did not show, and seems to need message loss. The second is [fixed](bugs/other-14-savepoints-prevent-spilling.md) |
+| 7 | One client exhausts a writer's memory or stalls it | Reproduced. [Scripts](bugs/simple-query-retains-every-plan.md) and [cursors](bugs/cursor-buffers-bypass-memory-limit.md) are fixed. Uncommitted pages, messages and the syntax tree of one statement are still outside `writer_work_mem_mb` |
 | 8 | `bench check` of a restored 52 GB cluster did not end in 20 minutes | No recorded attempt |
-| 9 | A repair during a partial partition takes a writer's quorum away | Reproduced, and [fixed](lead-09-repair-breaks-writer-quorum.md) |
+| 9 | A repair during a partial partition takes a writer's quorum away | Reproduced, and [fixed](bugs/lead-09-repair-breaks-writer-quorum.md) |
 | 10 | Repair and `remove-node` wait when under 30% of a disk is free | The same |
-| 11 | With nine nodes, "restart any lost node" does not always resume writes | An [error of the manual](lead-11-restart-of-any-lost-node.md) |
+| 11 | With nine nodes, "restart any lost node" does not always resume writes | An [error of the manual](bugs/lead-11-restart-of-any-lost-node.md) |
 | 12 | Writes stop after 1 GiB of log; other states need an operator | The first is fixed. The others are documented limits |
-| 13 | A prepared `'today'` changes; `COPY` guesses the order of `020127`; small differences | The [first](lead-13-prepared-literal-changes.md) and [second](new-copy-compact-date.md) are fixed. Others are below |
-| 14 | Early `72000`; transaction ids end after 64 forced restarts; timeouts on cold writers; unexplained stalls and memory growth | One early `72000` is reproduced, and [fixed](new-recent-snapshot-lost-in-partition.md). The timeouts did not show in one run. The rest has no recorded attempt |
+| 13 | A prepared `'today'` changes; `COPY` guesses the order of `020127`; small differences | The [first](bugs/lead-13-prepared-literal-changes.md) and [second](bugs/copy-compact-date.md) are fixed. Others are below |
+| 14 | Early `72000`; transaction ids end after 64 forced restarts; timeouts on cold writers; unexplained stalls and memory growth | One early `72000` is reproduced, and [fixed](bugs/recent-snapshot-lost-in-partition.md). The timeouts did not show in one run. The rest has no recorded attempt |
 
 ## Seen, without a script
 
@@ -61,7 +61,7 @@ related bug. The confirmed open bugs are the [known issues](../docs/known-issues
 ## From reading the code
 
 - An upgrade from 0.1.0 needs `force-restart` if two replicas lag and two WALs were truncated after their checkpoints.
-- Three storage nodes that stopped at different membership versions may [wait for each other](new-stale-nodes-wait-for-each-other.md).
+- Three storage nodes that stopped at different membership versions may [wait for each other](bugs/stale-nodes-wait-for-each-other.md).
 - Thousands of waiters that each hold another lock read the whole lock table every `deadlock_timeout`.
 - `pg_dump` refuses a view with both `NATURAL JOIN` and a grouped primary key after a colliding `ADD COLUMN`.
 - A copied repository shares the original's archive hold, so a stopped archiver of one can get a reported gap.
@@ -81,9 +81,9 @@ related bug. The confirmed open bugs are the [known issues](../docs/known-issues
 ## Tests
 
 - `BulkPlacementTest.LoadersOnThreeWriters*` exceeds its counts of attempts with about 15% of its seeds. Every batch commits,
-  and its default seed passes. See [bulk loading](bulk-loading.md).
+  and its default seed passes. See [bulk loading](decisions/bulk-loading.md).
 - `--cache-lag-ms` delays reads by only about 5 ms, because a writer then follows the log replicas. Tests with it are weaker than they seem.
 - The page oracle unites the horizons of all writers, so under faults it can miss a needless `72000` of one of them.
 - The model lacks a repair beside a failed move. `restore --verify-only` does not read the catalog.
 - Cluster tests fail if every node stalls for seconds. Eight did in three runs, once with 20% of the CPU time stolen
-  by the host. The cause of those stalls was not established; see [the test failures](tests-that-failed-under-asan.md).
+  by the host. The cause of those stalls was not established; see [the test failures](decisions/tests-that-failed-under-asan.md).

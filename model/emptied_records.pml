@@ -1,6 +1,6 @@
 /* A proposal that the writer does not implement: a transaction that loses on one page commits its
  * records on the pages that it won as empty versions, so its successors there keep their votes.
- * journal/emptied-records.md has the rules.
+ * journal/decisions/emptied-records.md has the rules.
  *
  * The pages have contents here. One leaf holds at most two of three keys, and a split moves the
  * last key to a new page. Each attempt has one record on these pages, with any operation. It also

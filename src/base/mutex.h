@@ -11,7 +11,7 @@
 namespace quorate {
 
 // A mutex for short critical sections. Unlike std::mutex, it polls before it blocks, and wakes all
-// blocked threads together instead of one after the other. See journal/writer-threads.md.
+// blocked threads together instead of one after the other. See journal/decisions/writer-threads.md.
 class ABSL_LOCKABLE Mutex {
  public:
   void lock() ABSL_EXCLUSIVE_LOCK_FUNCTION() {

@@ -24,7 +24,7 @@ inline constexpr std::size_t kCacheLineBytes = 64;
 }
 
 // Like prefetch_memory, but waits for the bytes. A processor drops most of a long series of
-// prefetch instructions (journal/interfaces.md).
+// prefetch instructions (journal/decisions/interfaces.md).
 inline void touch_memory(const void* address, std::size_t size) {
   for (std::size_t offset = 0; offset < size; offset += kCacheLineBytes) {
     static_cast<void>(static_cast<const volatile char*>(address)[offset]);

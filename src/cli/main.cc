@@ -13,7 +13,7 @@
 // Read by jemalloc. Page caches and hash tables are accessed at random, so huge pages save many TLB
 // misses. Returning a free fragment to the kernel splits its huge page, so that waits two minutes.
 // A batch of commits allocates and frees hundreds of pages at once, and the default thread cache
-// holds 20. See journal/session-cache-misses.md.
+// holds 20. See journal/decisions/session-cache-misses.md.
 // NOLINTNEXTLINE(*-non-const-global-variables)
 extern "C" const char* malloc_conf;
 const char* malloc_conf =

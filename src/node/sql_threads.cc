@@ -8,8 +8,8 @@
 namespace quorate {
 namespace {
 
-// See journal/writer-threads.md. With fewer cores, one loop and its I/O threads use them all. With
-// more threads, they mostly wait for the writer's lock.
+// See journal/decisions/writer-threads.md. With fewer cores, one loop and its I/O threads use them
+// all. With more threads, they mostly wait for the writer's lock.
 constexpr std::size_t kMinCoreCount = 4;
 constexpr std::size_t kMaxDefaultThreadCount = 6;
 

@@ -21,8 +21,8 @@ inline constexpr std::size_t kPageBytes = 8192;
 // whether an entry fits depends only on the logical contents, so every node reaches the same
 // result.
 //
-// A copy has its own slots and shares the cells (journal/page-versions.md). Any thread may read
-// or copy a shared page, subject to PageThreading.
+// A copy has its own slots and shares the cells (journal/decisions/page-versions.md). Any thread
+// may read or copy a shared page, subject to PageThreading.
 class Page : public boost::intrusive_ref_counter<Page, PageReferenceCounter> {
  public:
   // The bytes available to entries and the high key. Part of the storage format.

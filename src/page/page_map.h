@@ -19,7 +19,7 @@ inline std::uint64_t hash_page(PageId page) {
 
 // A hash table for the lookups of the commit path, which nearly always miss the processor's cache.
 // With linear probing and no separate metadata, a lookup is one miss, and prefetch hides all of it.
-// Library tables take two dependent ones (journal/commit-path.md).
+// Library tables take two dependent ones (journal/decisions/commit-path.md).
 //
 // Inserting and erasing invalidate pointers to values.
 template <typename Value>

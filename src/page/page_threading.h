@@ -8,7 +8,7 @@ namespace quorate {
 
 // Declares, for its lifetime, whether several threads of the process use pages. Without an
 // instance, they may. Otherwise pages need no atomic read-modify-write instructions, each of which
-// waits for all earlier cache misses (journal/commit-path.md).
+// waits for all earlier cache misses (journal/decisions/commit-path.md).
 //
 // Requires that no other thread uses pages during construction and destruction.
 class PageThreading {

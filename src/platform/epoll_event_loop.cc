@@ -23,7 +23,7 @@ namespace {
 
 constexpr std::size_t kFiberStackBytes = std::size_t{8} << 20U;
 
-// See journal/commit-path.md.
+// See journal/decisions/commit-path.md.
 constexpr Duration kRequestBudget = std::chrono::microseconds(150);
 constexpr Duration kMaxIdleTaskDelay = std::chrono::milliseconds(1);
 // Queued requests get this many times the duration of a time slice before the next one starts.

@@ -3,7 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 
-// How many I/O threads an event loop uses, and how they wait. See journal/io-threads.md.
+// How many I/O threads an event loop uses, and how they wait. See journal/decisions/io-threads.md.
 
 namespace quorate {
 

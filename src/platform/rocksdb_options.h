@@ -7,7 +7,7 @@
 namespace quorate {
 
 // Returns the options of a database that is written by file ingestion only. The measurements
-// behind them are in journal/rocksdb-settings.md.
+// behind them are in journal/decisions/rocksdb-settings.md.
 rocksdb::Options create_rocksdb_options(KeyValueStore::MergeFunction merge,
                                         std::size_t cache_bytes);
 

@@ -373,8 +373,8 @@ class RocksDbStore final : public LocalKeyValueStore {
     return {};
   }
 
-  // Range tombstones are avoided (journal/rocksdb-audit.md). Dropping whole files frees most of the
-  // space at once, and point tombstones cover the rest.
+  // Range tombstones are avoided (journal/decisions/rocksdb-audit.md). Dropping whole files frees
+  // most of the space at once, and point tombstones cover the rest.
   Result<void> execute_erase(const std::string& begin, const std::string& end) {
     DatabaseReader reader = TRY(create_reader());
     const rocksdb::Slice begin_key(begin);

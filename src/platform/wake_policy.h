@@ -7,7 +7,7 @@
 namespace quorate {
 
 // Decides whether queued jobs need another thread. Waking one costs about as much as a short job,
-// so a burst of those is left to the threads that are awake (journal/storage-cpu.md).
+// so a burst of those is left to the threads that are awake (journal/decisions/storage-cpu.md).
 class WakePolicy {
  public:
   // With a max_delay of zero, every job gets a thread at once.

@@ -10,7 +10,8 @@
 namespace quorate {
 
 // Holds packets that are not urgent until another one goes to the same node, so that they need no
-// frame of their own. Packets to one node keep their order. See journal/network-frames.md.
+// frame of their own. Packets to one node keep their order. See
+// journal/decisions/network-frames.md.
 class PiggybackQueue {
  public:
   PiggybackQueue(EventLoop& loop, Network& network) : loop_(loop), network_(network) {}

@@ -24,7 +24,7 @@ namespace quorate {
 
 // Returns the CPU affinity, without that core if there are many others. Interrupts can take half of
 // it unnoticed by the scheduler, and an event loop that saturates there is never moved
-// (journal/disk-interrupts.md).
+// (journal/decisions/disk-interrupts.md).
 [[nodiscard]] cpu_set_t choose_event_loop_affinity();
 
 [[nodiscard]] std::chrono::nanoseconds read_cpu_time(pthread_t thread);

@@ -10,7 +10,7 @@ namespace quorate {
 
 // Establishes that one execution missed no commit that was acknowledged before its transaction
 // arrived (W10). Normally the vote round does that, by validating the few leaves that were read.
-// Otherwise they are compared with a sync point. See journal/current-writes.md.
+// Otherwise they are compared with a sync point. See journal/decisions/current-writes.md.
 class FreshnessCheck {
  public:
   FreshnessCheck(TransactionServices& services, ClientFiber& fiber, ReadView& view,

@@ -125,8 +125,9 @@ class Value {
   };
 
   // Each member is always written and copied whole. A load that spans several recent stores stalls
-  // the processor, and most values are copied right after they are made (journal/sql-executor.md).
-  // An inline string starts in head and continues in the low bytes of tail.
+  // the processor, and most values are copied right after they are made
+  // (journal/decisions/sql-executor.md). An inline string starts in head and continues in the low
+  // bytes of tail.
   using Head [[gnu::vector_size(16), gnu::aligned(8)]] = std::uint64_t;
   struct Storage {
     Head head;

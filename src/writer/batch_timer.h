@@ -8,7 +8,8 @@ namespace quorate {
 
 // Decides when a writer's votes, log entries and notices leave. They leave together, so that they
 // share frames, and at most a few times per vote round trip: a batch is a frame to most storage
-// nodes, and on a congested network larger batches are faster. See journal/separate-machines.md.
+// nodes, and on a congested network larger batches are faster. See
+// journal/decisions/separate-machines.md.
 class BatchTimer {
  public:
   explicit BatchTimer(EventLoop& loop) : loop_(loop) {}

@@ -10,7 +10,7 @@ namespace quorate {
 // Chooses the ids of a writer's new pages. It prefers the local segments, which are on the same six
 // nodes as the writer's log, so that a batch of votes and entries is one frame to each of six
 // nodes. While those segments have more than their share of all writers' new pages, it stripes over
-// every segment instead. See journal/network-frames.md.
+// every segment instead. See journal/decisions/network-frames.md.
 class PageAllocator {
  public:
   // placement may be replaced in place, followed by handle_membership_change.

@@ -13,7 +13,7 @@ namespace {
 constexpr std::size_t kOldVersionShare = 4;
 // Keeping a version means copying the page. After this many without a read, a page is mostly used
 // by other writers, and short transactions fetch its old versions instead
-// (journal/page-versions.md).
+// (journal/decisions/page-versions.md).
 constexpr std::uint8_t kMaxUnreadVersionCount = 8;
 
 // Returns whether nothing else is left in entry.

@@ -64,8 +64,8 @@ class LoadClient {
   client::StatementNaming statement_naming_ = client::StatementNaming::kUnnamed;
   std::optional<client::Connection> connection_;
   // To the next writer. libpq 15 computes for milliseconds per connection, under a process-wide
-  // lock, so without it a failover measures the client (journal/failover.md). Off by default,
-  // because it doubles the connection count.
+  // lock, so without it a failover measures the client (journal/decisions/failover.md). Off by
+  // default, because it doubles the connection count.
   std::optional<client::Connection> standby_connection_;
   // To the same writer. With RetryPolicy::kBackoff, each retry swaps it with connection_.
   std::optional<client::Connection> spare_connection_;

@@ -1,7 +1,8 @@
 #pragma once
 
 // The raw tree of libpg_query's PL/pgSQL parser. The library's JSON output omits the scopes of
-// variables (journal/plpgsql.md). Only source files in this directory may include this header.
+// variables (journal/decisions/plpgsql.md). Only source files in this directory may include this
+// header.
 
 #include "sql/parser/convert.h"
 #include "sql/parser/plpgsql_parser.h"

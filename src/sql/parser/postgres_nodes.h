@@ -1,8 +1,8 @@
 #pragma once
 
 // The raw parse tree of libpg_query, declared by PostgreSQL's server headers. Reading it directly
-// is ten times faster than decoding the library's protobuf output (journal/sql-parser.md).
-// Only source files in this directory may include this header.
+// is ten times faster than decoding the library's protobuf output
+// (journal/decisions/sql-parser.md). Only source files in this directory may include this header.
 
 #include <cstdint>
 #include <span>

@@ -14,7 +14,7 @@ constexpr std::string_view kFilePrefix = "wal-";
 // Replaces the unreadable files, so that a crash after their removal does not hide the loss.
 constexpr std::string_view kGapMarkerName = "records-lost";
 // A file grows by this much beyond the frame that needs it. The following writes then change no
-// file system metadata, which about halves their latency (journal/wal-write-mode.md).
+// file system metadata, which about halves their latency (journal/decisions/wal-write-mode.md).
 constexpr std::size_t kExtensionBytes = std::size_t{256} << 10U;
 constexpr std::size_t kMaxSpareFileCount = 16;
 constexpr std::size_t kMaxBacklogBytes = std::size_t{128} << 20U;

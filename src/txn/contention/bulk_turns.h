@@ -3,7 +3,7 @@
 // A bulk placement writes so many leaves of a tree that any two overlap. Claiming all those leaves
 // would cost more than placing the rows. Instead it claims the *turn page* of each such tree, which
 // holds no data, and writes it with empty redo, so that the next turn starts after its commit. See
-// journal/bulk-loading.md.
+// journal/decisions/bulk-loading.md.
 
 #include <span>
 #include <vector>

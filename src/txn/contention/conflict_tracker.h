@@ -11,7 +11,7 @@
 namespace quorate {
 
 // Keeps recent conflicts by page, for operators, and requests splits of the leaves on which
-// transactions keep losing. See journal/contention-splits.md.
+// transactions keep losing. See journal/decisions/contention-splits.md.
 class ConflictTracker {
  public:
   ConflictTracker(const Writer& writer, MaintenanceQueue& maintenance)

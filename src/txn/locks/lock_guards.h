@@ -9,7 +9,7 @@
 // *guard*: a committed entry with a unique value. The commit of a shared lock disarms the guards of
 // its row, and the exclusive holder commits only if its guards are unchanged (W14). A guard stays
 // armed after its holder has ended, so only alternating shared and exclusive holders write it. See
-// journal/new-shared-lock-passes-open-update.md.
+// journal/bugs/shared-lock-passes-open-update.md.
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>

@@ -4,7 +4,7 @@
 //
 // Each name has a queue of requests. A request is granted when no earlier one of another owner
 // conflicts with it. No request is inserted ahead of a granted one, so a grant that any snapshot
-// shows lasts until the request is erased. See journal/named-locks.md.
+// shows lasts until the request is erased. See journal/decisions/named-locks.md.
 
 #include <cstdint>
 #include <span>

@@ -13,7 +13,7 @@ namespace quorate {
 
 // The derived entries that a large PageTransaction has not yet written to its pages. They arrive in
 // the order of their rows. Writing them in key order visits each leaf once, and lets the waits for
-// uncached leaves overlap. See journal/bulk-loading.md.
+// uncached leaves overlap. See journal/decisions/bulk-loading.md.
 class DeferredWrites {
  public:
   explicit DeferredWrites(const TransactionLimits& limits) : limits_(limits) {}

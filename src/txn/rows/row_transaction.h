@@ -11,7 +11,8 @@
 namespace quorate {
 
 // A transaction that reads a snapshot, and keeps its reads and writes by key. RowPlacer turns them
-// into page redo at the commit, on the pages as they are then. See journal/row-placement.md.
+// into page redo at the commit, on the pages as they are then. See
+// journal/decisions/row-placement.md.
 //
 // One that grows large or changes a schema moves its writes to private copies of the snapshot's
 // pages instead, and commits only if those are unchanged.

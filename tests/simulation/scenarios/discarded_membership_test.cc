@@ -472,7 +472,7 @@ TEST_F(UnusedLogsTest, NodeRefusesAMembershipOfAConflictingHistory) {
   EXPECT_EQ(get_version_after_notice(0), kInitialMembershipVersion);
 }
 
-// Expected failure: see journal/new-node-without-log-spreads-membership.md.
+// Expected failure: see journal/bugs/node-without-log-spreads-membership.md.
 TEST_F(UnusedLogsTest, NodeRefusesAMembershipOfALongerHistory) {
   const MembershipVersion version = get_version_after_notice(1);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(version, kInitialMembershipVersion), "version");

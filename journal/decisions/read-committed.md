@@ -1,0 +1,84 @@
+# A snapshot for each statement under `READ COMMITTED`
+
+## Problem
+
+After its first write, a transaction kept its snapshot, and the commit validated everything that it read. One that updated
+row 1 and read row 4,000 got `40001` if another session then updated row 4,000. An invoicing run of 100,000 rows failed
+five of five attempts beside one insert outside its range, because a large transaction validates whole leaves.
+
+## Freshness
+
+A read cannot be fresh, take no round trip and never fail. A writer learns what others have acknowledged only from a
+`sync_logs` round or a vote. Only the last option below was built.
+
+| Option | Objection |
+|---|---|
+| Let plain reads lag | Weakens the promise that results are those of PostgreSQL. `ReadCommittedTest` checks exactly that, on lagging writers |
+| Wait for a round before each query | One round trip per statement, while the transaction's pages are exposed to conflicts |
+| Compare with the next periodic round | On an idle writer, every change within 100 ms after the read counts as missed |
+| **Request a round at the first plain read, and compare before the commit** | A change within that one round trip counts as missed |
+
+No statement waits, and the rounds are shared with those of other transactions. If the round is incomplete at the commit,
+votes on the few leaves replace it. Two rules remove most needless failures: the commits of the transaction's own writer are
+never missed, and a query that has failed once waits for its round during the next five minutes (`SyncPolicy`).
+
+## Which reads stay validated
+
+Validation stands in for the waits of PostgreSQL, so a read stays validated wherever PostgreSQL could have blocked its writer.
+The first list had only locking clauses and tables that are read `FOR SHARE`. That would have reopened
+[a fixed bug](../bugs/do-nothing-passes-delete-before-search.md) for a plain `SELECT`: delete a pending mark, read the jobs, and miss the job
+whose producer found the mark. So `DO NOTHING` sets the marker too, and every read after a `DELETE` is
+validated. Markers are permanent, so old tables drift towards the earlier behaviour.
+
+That list still gave wrong answers:
+
+| Missed wait | Fix | Rejected |
+|---|---|---|
+| An `INSERT` that gets `23505` waits for an `UPDATE` of the row ([test](../../tests/regressions/failed_insert_passes_updated_mark.py)) | It sets the marker, in a separate transaction before the error is sent. So does a `DO NOTHING` that inserts nothing | Setting it at the commit, which may never come. Validating after every `UPDATE`, which fails the invoicing run |
+| An `INSERT` that is rolled back waits for another of its key | Reads after the insertion of a client-chosen unique key are validated again. This replaces the markers of erased keys | A marker at the rollback, which can follow the other commit |
+| A row lock that `ROLLBACK TO` releases | A buffering transaction block sets the marker | Keeping the lock |
+| `TRUNCATE` and `DROP` wait for a reader ([test](../../tests/regressions/truncate_passes_open_reader.py)) | The reader validates an empty guard tree of the table, which each schema change marks. The guards of views had become plain reads too | A check at the placement: it misses large transactions, and a change that is applied between the placement and the append |
+
+A separate marker would fail its own transaction's earlier plain reads, so those become validated ones if their leaves are unchanged.
+A successful write or lock of a transaction that then rolls back still sets no marker. It would have to precede the statement's result, on every table.
+
+## Moving the snapshot
+
+Each move repeats the checks of a placement between the old and the new snapshot, as `SKIP LOCKED` already did. The alternative,
+a snapshot for each logged read, compares only once, but a transaction that outgrows its buffer needs one snapshot for its pages.
+Moves are limited by time beyond 256 reads, because their total cost would be quadratic.
+
+A new snapshot would let two overlapping transactions write one page in turn. That result is correct, but the product promises
+one winner, so each written leaf is also compared with the snapshot of the first write.
+
+## Results
+
+Rough figures from four cores of an overloaded machine: three writers, zones 1 ms apart, three alternating runs of 5 s. Sixteen
+clients update a row, read another, and insert two. Another writer updates one row 200 times per second.
+
+| | Before | After |
+|---|---|---|
+| Reading that row: commits | 1,782; 1,357; 1,769 | 2,514; 3,201; 3,795 |
+| Transactions that were retried | 35 to 37% | 0.4 to 0.5% |
+| Reading an idle row: commits | 2,992; 3,242; 3,728 | 3,205; 2,982; 3,903 |
+| Writer CPU per commit, in µs | 716; 701; 622 | 725; 796; 532 |
+| The invoicing run | Never commits | First attempt, also beside steady inserts on another writer |
+
+A large transaction that starts with a locking clause still validates its ranges by leaf.
+
+## Next steps
+
+- **Rounds before the first write.** Only a keyed write's row count may precede its confirmation. `FOR UPDATE` and `RETURNING` send
+  rows, so that would help only blind updates. A stale one must not fail either, so it needs the re-execution of one statement inside a block.
+  Cheaper rounds would help every statement: a round still asks every storage node about all 16 logs.
+- **A statement snapshot.** A move builds a whole `PageTransaction`, and `UsedTrees::retain_snapshot` builds another for each newly read table.
+  Both need only a `ReadView`. Open cursors refer to the transaction's view, which is why they prevent moves. The catalog follows
+  only before the first write, so any schema version prevents them too, even that of a barrier.
+- **Command ids.** `RowBuffer` numbers its writes, but private pages do not. `limit_visible_writes` on each cursor works only
+  until the buffer overflows, so pages must first become a layer beneath the buffer.
+- **Row stamps** would replace key markers, `RowWatch` and `RedoHistory`, and end the two cases in which workers conflict over
+  other rows of a page. They do not replace [guards](../bugs/shared-lock-passes-open-update.md) or the markers above: a shared lock that
+  writes a stamp changes the leaf, which made shared holders fail each other.
+- **Directories.** The includes of `src/txn` suggest five: page execution, key execution, row locks, scheduling and maintenance. Guards,
+  markers and spills construct a `Runner` for their separate transactions, which is a cycle. A function in `TransactionServices` would remove it.
+- **`tests/txn`** interleaves whole operations. It has no faults, overlapping commits, named locks or cursors that stay open across statements.

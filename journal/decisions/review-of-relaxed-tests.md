@@ -1,0 +1,17 @@
+# Review of the fault tests that were relaxed before commit `9e4685c`
+
+An independent model tester, report `recorded`, listed these changes. The reviewer had written none of them.
+
+| | Change | Check | Verdict |
+|---|---|---|---|
+| T2 | In a lasting partition, a writer gets its links to a promoted node back if the promotion took its quorum in the first second | 700 seeds also pass without the exception. That says little: 1 seed of 72,000 had needed it | **Kept.** A link can fail while the promotion commits, and a sole writer that has lost its quorum cannot commit a reversal, so no planner passes the old check in every seed. The exception does not cover repairs after that second, where the system was wrong: [fixed](../bugs/lead-09-repair-breaks-writer-quorum.md) |
+| T3 | The model has no case in which a replica restarts during another's R4 exchange | Without the repeated exchange, `RestartTest.RepliesFromDifferentTimesDoNotAddUp` fails | **Weaker, and kept.** The code is tested, but no exhaustive search covers the rule |
+| T4 | Beyond the limit, a witness that lacks a segment keeps its checkpoint undamaged | Read | **Kept.** With that checkpoint damaged, no node has evidence, and DUR3 promises nothing |
+| T5 | The page oracle counts holds as releases | Read | **Kept.** A hold states the writer's oldest snapshot, as a heartbeat does. The oracle united all writers' releases before the change too, so only scripted tests check each writer |
+| T6 | The progress check waits up to 2 s for three active replicas, `FaultBudget` injects fewer losses, and busy time of up to 300 s does not count | Read | **Kept.** The first two are the limits of R4 and M8. `check_recovery` first demands a commit within 5 s with no such exclusion. A finite livelock on contended rows would still pass |
+| T7 | "One winner" exempts replayed losers | Read | **Kept.** It exempts only a replayed last append whose result the client had not seen, and which the rival's snapshot lacks. TXN6 permits exactly that |
+| T8 | `ChildrenLockTheParentUntilTheConstraintIsPropagated` fails one commit instead of forcing 101 conflicts | The old form passes, in 66 s. In its first 20 conflicts, the loser waited under 1 ms each time, and the rival from 0 to 120 s | **Kept.** The commit message was wrong: no loser waits for its own turn. The hook runs the rival inside the loser's execution, so the rival waits for the whole turn, and the next turn is twice as long. The assertions are unchanged |
+| T9 | The F2 script gained a read | It fails if spilled pages are read after the epoch | **Kept.** Stricter |
+| T10 | A rate below `--min-freight-rate` no longer failed a scenario | Read | **Restored,** with the wait of 1 minute. The failure now follows the check of the history. The recorded high-rate runs had 10 of 456 rounds below that rate |
+| T11 | The freight load stopped before the final reads | Read | **Restored.** The reported rate still covers only the rounds of faults |
+| T11 | ThreadSanitizer suppresses Abseil's time zone loader and `librocksdb.so` | Read | **Kept,** because neither is instrumented. The second also hides a race in code that RocksDB calls, such as the merge operator |
