@@ -10,6 +10,9 @@ namespace {
 
 // Less than a restart of every node takes.
 constexpr Duration kWriteInterval = std::chrono::milliseconds(100);
+// The writers keep their clocks running while every disk stalls, and earlier builds left the file
+// to the kernel's writeback, which takes up to this long.
+constexpr Duration kMaxFileAge = std::chrono::seconds(35);
 constexpr std::uint32_t kFormatVersion = 1;
 
 struct StoredTime {
@@ -22,8 +25,10 @@ std::string encode_file(const StoredTime& time) {
   return contents + encode(compute_checksum(contents));
 }
 
-Result<void> overwrite_file(const std::filesystem::path& path, std::string_view contents) {
-  const FileDescriptor file = TRY(open_file(path, O_WRONLY | O_CREAT));
+// Overwrites one sector in place, which needs no commit of the file system's journal.
+Result<void> overwrite_file_durably(const std::filesystem::path& path, std::string_view contents) {
+  if (!TRY(probe_path(path))) return replace_file(path, contents);
+  const FileDescriptor file = TRY(open_file(path, O_WRONLY | O_DSYNC));
   return write_at_offset(file, path, 0, contents);
 }
 
@@ -34,7 +39,9 @@ void WriterTimeFile::start() {
   // A longer checksum of an earlier write can leave bytes at the end.
   if (StoredTime time; Decoder(contents).read(time) && time.format_version == kFormatVersion &&
                        contents.starts_with(encode_file(time))) {
-    node_.restore_writer_time(WallTime(Duration(time.unix_microseconds)) + kWriteInterval);
+    const WallTime last_time = WallTime(Duration(time.unix_microseconds)) + kWriteInterval;
+    const bool has_stepped_back = last_time > loop_.get_system_time() + kMaxClockSkew;
+    node_.restore_writer_time(last_time, has_stepped_back ? kMaxFileAge : Duration::zero());
   }
   schedule_write();
 }
@@ -52,7 +59,7 @@ void WriterTimeFile::write_time() {
   const std::string contents = encode_file({.unix_microseconds = time->time_since_epoch().count()});
   // The WAL reports a failing disk, and the file of any other node suffices.
   loop_.run_in_background(
-      [path = path_, contents] { std::ignore = overwrite_file(path, contents); },
+      [path = path_, contents] { std::ignore = overwrite_file_durably(path, contents); },
       [this] { schedule_write(); });
 }
 

@@ -7,7 +7,7 @@
 namespace quorate {
 
 // Keeps the writers' last time across a restart of every node, during which the clocks can be set
-// back (B11). The file is not synced, because that would delay the WAL.
+// back (B11). Each write is synced, because that restart can follow a power loss.
 class WriterTimeFile {
  public:
   WriterTimeFile(EventLoop& loop, StorageNode& node, std::filesystem::path path)

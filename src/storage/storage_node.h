@@ -71,7 +71,9 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
 
   // Returns the time that the writers' clocks show, unless none has reported it recently.
   [[nodiscard]] std::optional<WallTime> find_writer_time() const;
-  void restore_writer_time(WallTime time) { writer_clocks_.restore_time(time); }
+  void restore_writer_time(WallTime time, Duration step_margin) {
+    writer_clocks_.restore_time(time, step_margin);
+  }
   [[nodiscard]] const LogStore& get_logs() const { return logs_; }
   [[nodiscard]] PageDatabase& get_database() { return database_; }
 

@@ -24,8 +24,12 @@ class WriterClocks {
     ProcessId process = ProcessId::kNone;
   };
 
-  // Sets the last time that any writer can have shown before this node started.
-  void restore_time(WallTime time) { restored_time_ = time; }
+  // Sets the last time that any writer can have shown before this node started. A writer that is
+  // too far behind to continue from it logs a step back, whose start is extended by step_margin.
+  void restore_time(WallTime time, Duration step_margin) {
+    restored_time_ = time;
+    step_margin_ = step_margin;
+  }
 
   void record_report(NodeId writer, const Report& report) {
     const Report previous = std::exchange(reports_[writer], report);
@@ -33,8 +37,10 @@ class WriterClocks {
     if (previous.process == ProcessId::kNone) {
       first_report_time_ = std::min(first_report_time_, report.receive_time);
       // The first writers have logged any step from that time.
-      if (report.receive_time - first_report_time_ <= kReportTimeout)
-        previous_process_times_[writer] = restored_time_;
+      if (report.receive_time - first_report_time_ > kReportTimeout) return;
+      const bool has_stepped_back = restored_time_ > report.system_time + kMaxClockSkew;
+      previous_process_times_[writer] =
+          has_stepped_back ? restored_time_ + step_margin_ : restored_time_;
       return;
     }
     const Duration age =
@@ -84,6 +90,7 @@ class WriterClocks {
   std::map<NodeId, Report> reports_;
   std::map<NodeId, WallTime> previous_process_times_;
   WallTime restored_time_;
+  Duration step_margin_{};
   MonotonicTime first_report_time_ = MonotonicTime::max();
 };
 

@@ -41,7 +41,7 @@ TEST(WriterClocksTest, OnlyASystemClockConfirmsATime) {
 
 TEST(WriterClocksTest, KeepsTheLastTimeOfAWritersPreviousProcess) {
   WriterClocks clocks;
-  clocks.restore_time(kTime + seconds(60));
+  clocks.restore_time(kTime + seconds(60), /*step_margin=*/{});
   clocks.record_report(kFastWriter, {kTime, kTime, kNow, ProcessId{1}});
   EXPECT_EQ(clocks.get_previous_process_time(kFastWriter), kTime + seconds(60));
   for (const NodeId writer : {kFastWriter, kFastWriter, kSlowWriter}) {

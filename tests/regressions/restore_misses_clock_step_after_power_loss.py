@@ -1,9 +1,7 @@
 """BAK1: a restore includes a later commit with exit code 0 if the clocks go back in a power loss.
 
 All clocks are 25 s ahead until every node is killed. The power loss is simulated by reverting each
-storage node's `writer-time` file, which is never synced, by 4 s. --control keeps those files.
-
-Depends on timing.
+storage node's `writer-time` file by 4 s, as if its disk had stalled. --control keeps those files.
 """
 import argparse
 import time
