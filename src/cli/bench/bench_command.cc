@@ -22,6 +22,7 @@ struct BenchArguments {
   RunOptions run;
   std::vector<std::pair<std::string, int>> weights;
   DemoOptions demo;
+  CheckOptions check;
 };
 
 // The database that a subcommand works on.
@@ -80,7 +81,7 @@ Result<void> execute_check(const BenchArguments& arguments) {
   const Target target = TRY(resolve_target(arguments));
   const Ledger ledger = TRY(read_ledger(target.ledger_path));
   TRY(find_mix(arguments.run.mix, ledger.features));
-  const CheckReport report = TRY(check_invariants(target.dsns, ledger));
+  const CheckReport report = TRY(check_invariants(target.dsns, ledger, arguments.check));
   print_check_list(report);
   print_check_json(report, ledger);
   return check_invariant_report(report);
@@ -116,11 +117,24 @@ CLI::App& add_target_command(CLI::App& bench, const std::string& name,
 
 void add_load_options(CLI::App& command, LoadOptions& options) {
   command.add_option("--scale", options.scale, "10,000 shipments per region and unit")
-      ->check(CLI::Range(1, 50'000));
+      ->check(CLI::Range(1, 100'000));
   command.add_option("--regions,--warehouses", options.region_count, "Region or warehouse count")
       ->check(CLI::Range(1, 1000));
   command.add_option("--connections", options.connection_count, "Connections per region")
-      ->check(CLI::Range(1, 16));
+      ->check(CLI::Range(1, 256));
+  add_choice_option(command, "--step", options.step,
+                    {{"all", std::nullopt},
+                     {"schema", LoadStep::kSchema},
+                     {"rows", LoadStep::kRows},
+                     {"constraints", LoadStep::kConstraints}},
+                    "One step of a load from several machines");
+  command.add_option("--parts", options.part_count, "Processes that share --step rows")
+      ->check(CLI::Range(1, 1000));
+  command.add_option("--part", options.part_index, "Index of this process among them, from 0")
+      ->check(CLI::NonNegativeNumber);
+  command.add_flag_callback(
+      "--not-valid", [&options] { options.validates_foreign_keys = false; },
+      "Add foreign keys without scanning the loaded rows");
   std::string description = "Features to add, separated by commas:";
   for (const auto& [name, feature] : get_features()) {
     description += fmt::format("\n{}: {}", name, feature.description);
@@ -259,6 +273,8 @@ void quorate::add_bench_commands(CLI::App& application) {
   set_action(run, [arguments] { return bench::execute_run(*arguments); });
 
   CLI::App& check = add_target_command(command, "check", "Check every invariant", *arguments);
+  check.add_option("--connections", arguments->check.connection_count, "Connections per DSN")
+      ->check(CLI::Range(1, 256));
   set_action(check, [arguments] { return bench::execute_check(*arguments); });
 
   add_demo_command(application, arguments);

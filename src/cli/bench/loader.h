@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -8,6 +9,9 @@
 
 namespace quorate::bench {
 
+// A load from several machines runs these one after another, and kRows on each machine.
+enum class LoadStep : std::uint8_t { kSchema, kRows, kConstraints };
+
 struct LoadOptions {
   // 10,000 shipments and 1,000 accounts per region and unit.
   int scale = 50;
@@ -15,9 +19,17 @@ struct LoadOptions {
   // Per region. Each loads a contiguous range of every table.
   int connection_count = 1;
   std::vector<std::string> features;
+  // Absent for all steps.
+  std::optional<LoadStep> step;
+  // This process opens every part_count-th connection, from part_index on.
+  int part_index = 0;
+  int part_count = 1;
+  // If false, foreign keys are added as NOT VALID, which saves a scan for each.
+  bool validates_foreign_keys = true;
 };
 
-// Creates and fills the workload's tables, which must not exist. Region r uses DSN r mod N.
+// Creates and fills the workload's tables, which must not exist. Region r uses DSN r mod N,
+// unless there are more DSNs than regions.
 Result<Ledger> load_database(const std::vector<std::string>& dsns, const LoadOptions& options);
 
 }  // namespace quorate::bench

@@ -12,6 +12,10 @@
 namespace quorate::bench {
 namespace {
 
+constexpr std::uint64_t kOddMultiplier = 0x9E37'79B9'7F4A'7C15;
+constexpr std::uint64_t kInverseMultiplier = 0xF1DE'83E1'9937'733D;
+static_assert(kOddMultiplier * kInverseMultiplier == 1);
+
 VariablePointer find_variable(std::string_view name) {
   static const std::map<std::string_view, VariablePointer> kVariables = {
       {"region_id", &Variables::region_id},
@@ -32,6 +36,10 @@ VariablePointer find_variable(std::string_view name) {
       {"high_hub_id", &Variables::high_hub_id},
       {"delta", &Variables::delta},
       {"bulk_row_count", &Variables::bulk_row_count},
+      {"range_first_id", &Variables::range_first_id},
+      {"range_last_id", &Variables::range_last_id},
+      {"range_first_code", &Variables::range_first_code},
+      {"range_last_code", &Variables::range_last_code},
   };
   CHECK(kVariables.contains(name), "unknown variable :{}", name);
   return kVariables.at(name);
@@ -97,9 +105,13 @@ void VariableGenerator::draw_transfer() {
 
 std::int64_t scramble_bits(std::int64_t value) {
   // Multiplying by an odd number and folding the high half into the low one are both invertible.
-  constexpr std::uint64_t kOddMultiplier = 0x9E37'79B9'7F4A'7C15;
   const std::uint64_t product = static_cast<std::uint64_t>(value) * kOddMultiplier;
   return static_cast<std::int64_t>((product ^ (product >> 32U)) * kOddMultiplier);
+}
+
+std::int64_t unscramble_bits(std::int64_t value) {
+  const std::uint64_t folded = static_cast<std::uint64_t>(value) * kInverseMultiplier;
+  return static_cast<std::int64_t>((folded ^ (folded >> 32U)) * kInverseMultiplier);
 }
 
 std::int64_t scatter_rank(std::int64_t rank, std::int64_t row_count) {

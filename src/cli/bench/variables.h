@@ -47,6 +47,12 @@ struct Variables {
   std::int64_t high_hub_id = 0;
   std::int64_t delta = 0;
   std::int64_t bulk_row_count = 0;
+  // The inclusive bounds of one range of a check. Those of shipment_id divide each region, and
+  // those of tracking_code divide all regions together.
+  std::int64_t range_first_id = 0;
+  std::int64_t range_last_id = 0;
+  std::int64_t range_first_code = 0;
+  std::int64_t range_last_code = 0;
 };
 
 using VariablePointer = std::int64_t Variables::*;
@@ -76,6 +82,7 @@ class VariableGenerator {
 
 // A bijection that gives consecutive values unrelated results.
 std::int64_t scramble_bits(std::int64_t value);
+std::int64_t unscramble_bits(std::int64_t value);
 
 // Maps row_count consecutive ranks to different row indexes, so that busy rows are on many pages.
 std::int64_t scatter_rank(std::int64_t rank, std::int64_t row_count);

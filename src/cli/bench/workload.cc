@@ -15,7 +15,11 @@ void append_all(std::vector<T>& target, const std::vector<T>& source) {
 
 void add_feature(Workload& workload, const Workload& feature) {
   append_all(workload.schema, feature.schema);
-  append_all(workload.tables, feature.tables);
+  for (const TableData& table : feature.tables) {
+    const auto old_table =
+        std::ranges::find(workload.tables, table.table_name, &TableData::table_name);
+    (old_table != workload.tables.end() ? *old_table : workload.tables.emplace_back()) = table;
+  }
   append_all(workload.constraints, feature.constraints);
   append_all(workload.invariants, feature.invariants);
   append_all(workload.removed_invariants, feature.removed_invariants);
@@ -43,6 +47,7 @@ void add_checked_index(Workload& workload, std::string_view table, std::string_v
 const std::map<std::string, Workload>& get_features() {
   static const std::map<std::string, Workload> kFeatures = [] {
     std::map<std::string, Workload> features = define_freight_features();
+    features.merge(define_large_freight_features());
     features.merge(define_services_features());
     features.insert({{"hot-rows", define_hot_rows()},
                      {"tpcc", define_tpcc()},

@@ -42,7 +42,8 @@ struct TransactionClass {
 enum class InvariantScope : std::uint8_t { kOnce, kEachRegion, kEachWriter };
 
 // Each query returns rows of (key columns..., number). For every key, the numbers of the left
-// queries must have the same sum as those of the right ones.
+// queries must have the same sum as those of the right ones. A query with a variable ":range_..."
+// runs once for each range: of its region under kEachRegion, and of every region under kOnce.
 struct Invariant {
   std::string description;
   InvariantScope scope = InvariantScope::kOnce;
@@ -56,6 +57,7 @@ struct Workload {
   // Whether the feature needs the tables of the freight workload.
   bool extends_freight = true;
   std::vector<std::string> schema;
+  // A feature's table replaces that of the same name, if there is one.
   std::vector<TableData> tables;
   // Statements that run after the load, because the tables are filled in parallel.
   std::vector<std::string> constraints;

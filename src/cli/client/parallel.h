@@ -2,6 +2,9 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
+#include <atomic>
+#include <cstdint>
 #include <future>
 #include <vector>
 
@@ -21,6 +24,24 @@ inline Result<void> run_in_parallel(int task_count, absl::FunctionRef<Result<voi
     TRY(future.get());
   }
   return {};
+}
+
+// Calls task(worker_index, task_index) for each index below task_count, on up to worker_count
+// threads. Starts no task after one has failed.
+inline Result<void> run_on_workers(int worker_count, std::int64_t task_count,
+                                   absl::FunctionRef<Result<void>(int, std::int64_t)> task) {
+  std::atomic<std::int64_t> next_index = 0;
+  const auto run_worker = [&](int worker_index) -> Result<void> {
+    for (std::int64_t index = next_index++; index < task_count; index = next_index++) {
+      if (Result<void> result = task(worker_index, index); !result) {
+        next_index = task_count;
+        return result;
+      }
+    }
+    return {};
+  };
+  return run_in_parallel(static_cast<int>(std::min<std::int64_t>(worker_count, task_count)),
+                         run_worker);
 }
 
 }  // namespace quorate::client

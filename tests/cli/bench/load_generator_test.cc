@@ -40,7 +40,7 @@ class LoadGeneratorTest : public testing::Test {
   }
 
   std::vector<std::string> find_violations() {
-    return check_invariants(dsns_, ledger_).value().violations;
+    return check_invariants(dsns_, ledger_, {.shipments_per_range = 3000}).value().violations;
   }
 
   // Each anomaly is a statement and a part of the violation that it causes. The anomalies
@@ -93,6 +93,27 @@ TEST_F(LoadGeneratorTest, ReportsWrongAnswers) {
   const RunStatistics statistics = run_clients({.client_count = 1, .seconds = 1, .mix = "hot"});
   EXPECT_THAT(statistics.unexpected_results.first_message, HasSubstr("\"UPDATE 0\""));
   EXPECT_FALSE(check_run_statistics(statistics));
+}
+
+TEST_F(LoadGeneratorTest, PartsOfALoadAddUpToTheWholeDatabase) {
+  LoadOptions options{.scale = 1,
+                      .region_count = 2,
+                      .connection_count = 2,
+                      .features = get_mixes().at("large-application").features,
+                      .validates_foreign_keys = false};
+  const auto load_step = [&](LoadStep step, int part_index, int part_count) {
+    std::tie(options.step, options.part_index, options.part_count) =
+        std::tuple(step, part_index, part_count);
+    ledger_ = load_database(dsns_, options).value();
+  };
+  load_step(LoadStep::kSchema, 0, 1);
+  load_step(LoadStep::kRows, 0, 3);
+  load_step(LoadStep::kRows, 1, 3);
+  EXPECT_THAT(find_violations(), Contains(HasSubstr("region 1: \"every loaded shipment")));
+  load_step(LoadStep::kRows, 2, 3);
+  load_step(LoadStep::kConstraints, 0, 1);
+  EXPECT_TRUE(is_success(check_run_statistics(run_clients({.client_count = 2, .seconds = 1}))));
+  EXPECT_THAT(find_violations(), IsEmpty());
 }
 
 TEST_F(LoadGeneratorTest, PurgedEventsStayAccountedFor) {

@@ -101,12 +101,8 @@ std::vector<TableData> define_tables() {
        .row_count_per_scale = kShipmentsPerScale,
        .format_row =
            [](std::int64_t index, const Variables& row) {
-             // Ascending accounts keep the load of shipments_by_account sequential at any scale.
-             const std::int64_t account_id = index * kAccountsPerScale / kShipmentsPerScale;
-             const std::int64_t route_id = row.amount_cents % kDepotsPerRegion * kHubCount;
-             return fmt::format("{}\t{}\t{}\t{}\t{}\t0\t0\t0\t0\t2026-01-01 00:00:00\t{}\n",
-                                row.region_id, index, account_id, route_id + row.hub_id - 1,
-                                row.hub_id, generate_recipient(row.tracking_code));
+             return fmt::format("{}\t{}\n", format_shipment_prefix(index, row),
+                                generate_recipient(row.tracking_code));
            }},
   };
 }
@@ -185,8 +181,7 @@ std::vector<Invariant> define_invariants() {
   return {
       {"scan counts equal events per shipment",
        kEachRegion,
-       {R"(SELECT shipment_id, scan_count FROM shipments
-           WHERE region_id = :region_id AND scan_count <> 0)"},
+       {select_shipment_range("shipment_id, scan_count", "AND scan_count <> 0")},
        {R"(SELECT shipment_id, count(*) FROM scan_events
            WHERE region_id = :region_id GROUP BY shipment_id)"}},
       {"balances equal invoice lines per account",
@@ -201,13 +196,12 @@ std::vector<Invariant> define_invariants() {
        {"SELECT shipment_id, account_id, 1 FROM invoice_lines WHERE region_id = :region_id"}},
       {"every loaded shipment exists",
        kEachRegion,
-       {R"(SELECT count(*) FROM shipments
-           WHERE region_id = :region_id AND shipment_id < :shipment_count)"},
+       {select_shipment_range("count(*)", "AND shipment_id + 0 < :shipment_count")},
        {"SELECT :shipment_count"}},
       {"shipments_by_account covers its table",
        kEachRegion,
        {"SELECT count(*) FROM shipments WHERE region_id = :region_id AND account_id < 100"},
-       {"SELECT count(*) FROM shipments WHERE region_id = :region_id AND account_id + 0 < 100"}},
+       {select_shipment_range("count(*)", "AND account_id + 0 < 100")}},
       {"transfers conserve the parcel total",
        kEachWriter,
        {"SELECT sum(parcel_count) FROM hub_inventory"},
@@ -215,15 +209,29 @@ std::vector<Invariant> define_invariants() {
       {"hub movements equal twice the transfers",
        kOnce,
        {"SELECT sum(movement_count) FROM hub_inventory"},
-       {"SELECT 2 * sum(transfer_count) FROM shipments"}},
+       {select_shipment_range("2 * sum(transfer_count)")}},
       {"inspection counts equal the counter plus bulk updates",
        kOnce,
-       {"SELECT sum(inspection_count) FROM shipments"},
+       {select_shipment_range("sum(inspection_count)")},
        {"SELECT total FROM counters WHERE counter_id = 1", "SELECT row_count FROM bulk_updates"}},
   };
 }
 
 }  // namespace
+
+std::string format_shipment_prefix(std::int64_t row_index, const Variables& row) {
+  // Ascending accounts keep the load of shipments_by_account sequential at any scale.
+  const std::int64_t account_id = row_index * kAccountsPerScale / kShipmentsPerScale;
+  const std::int64_t route_id = row.amount_cents % kDepotsPerRegion * kHubCount;
+  return fmt::format("{}\t{}\t{}\t{}\t{}\t0\t0\t0\t0\t2026-01-01 00:00:00", row.region_id,
+                     row_index, account_id, route_id + row.hub_id - 1, row.hub_id);
+}
+
+std::string select_shipment_range(std::string_view columns, std::string_view clauses) {
+  return fmt::format(R"(SELECT {} FROM shipments
+      WHERE region_id = :region_id AND shipment_id BETWEEN :range_first_id AND :range_last_id {})",
+                     columns, clauses);
+}
 
 Workload define_freight() {
   return {.schema = define_schema(),

@@ -47,9 +47,9 @@ Workload define_random_index() {
                         {"INSERT INTO labels VALUES (:region_id, :request_id, :tracking_code)"}}}},
       .invariants = {{"each shipment has a label in labels_by_tracking_code",
                       kOnce,
-                      {"SELECT count(*) FROM labels WHERE tracking_code < 0",
-                       "SELECT count(*) FROM labels WHERE tracking_code >= 0"},
-                      {"SELECT count(*) FROM shipments"}}}};
+                      {R"(SELECT count(*) FROM labels
+                          WHERE tracking_code BETWEEN :range_first_code AND :range_last_code)"},
+                      {select_shipment_range("count(*)")}}}};
 }
 
 Workload define_timestamp_index() {
@@ -64,12 +64,12 @@ Workload define_timestamp_index() {
 Workload define_status_index() {
   return {.description = "an index on the shipment status, which every scan changes",
           .schema = {"CREATE INDEX shipments_by_status ON shipments (region_id, status)"},
-          .invariants = {{"shipments_by_status covers its table",
-                          kEachRegion,
-                          {R"(SELECT status, count(*) FROM shipments
+          .invariants = {
+              {"shipments_by_status covers its table",
+               kEachRegion,
+               {R"(SELECT status, count(*) FROM shipments
                               WHERE region_id = :region_id AND status > 0 GROUP BY status)"},
-                          {R"(SELECT status, count(*) FROM shipments
-                              WHERE region_id = :region_id AND scan_count > 0 GROUP BY status)"}}}};
+               {select_shipment_range("status, count(*)", "AND scan_count > 0 GROUP BY status")}}}};
 }
 
 Workload define_upserts() {

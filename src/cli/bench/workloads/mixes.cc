@@ -24,6 +24,12 @@ Mix define_application_mix() {
   return mix;
 }
 
+Mix define_large_application_mix() {
+  Mix mix = define_application_mix();
+  mix.features.insert(mix.features.end(), {"realistic-rows", "sorted-labels"});
+  return mix;
+}
+
 Mix define_services_mix(const std::string& feature) {
   return {.weights = {{"place_order", 35},
                       {"record_payment", 27},
@@ -42,6 +48,7 @@ const std::map<std::string, Mix>& get_mixes() {
   static const std::map<std::string, Mix> kMixes = {
       {"freight", define_freight_mix()},
       {"application", define_application_mix()},
+      {"large-application", define_large_application_mix()},
       {"services", define_services_mix("services")},
       {"services-serial", define_services_mix("services-serial")},
       {"services-uuid", define_services_mix("services-uuid")},
