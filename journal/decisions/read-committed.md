@@ -36,11 +36,13 @@ That list still gave wrong answers:
 |---|---|---|
 | An `INSERT` that gets `23505` waits for an `UPDATE` of the row ([test](../../tests/regressions/failed_insert_passes_updated_mark.py)) | It sets the marker, in a separate transaction before the error is sent. So does a `DO NOTHING` that inserts nothing | Setting it at the commit, which may never come. Validating after every `UPDATE`, which fails the invoicing run |
 | An `INSERT` that is rolled back waits for another of its key | Reads after the insertion of a client-chosen unique key are validated again. This replaces the markers of erased keys | A marker at the rollback, which can follow the other commit |
-| A row lock that `ROLLBACK TO` releases | A buffering transaction block sets the marker | Keeping the lock |
-| `TRUNCATE` and `DROP` wait for a reader ([test](../../tests/regressions/truncate_passes_open_reader.py)) | The reader validates an empty guard tree of the table, which each schema change marks. The guards of views had become plain reads too | A check at the placement: it misses large transactions, and a change that is applied between the placement and the append |
+| A lock or write that is rolled back ([test](../../tests/regressions/read_committed_misses_waits.py)) | A locking clause in a block sets the marker before its rows are sent. Any other lock sets it before its rollback is reported, also after an error or in `DO` | Setting it before the result of every write, which equals validating after every `UPDATE`. A marker per row, which costs a commit per statement |
+| An explicit value for a generated key | It counts as a client-chosen key. Its rollback sets a second marker, which only insertions of generated keys validate | One marker for both, which would validate the reads after most insertions |
+| `TRUNCATE` and `DROP` wait for a reader ([test](../../tests/regressions/truncate_passes_open_reader.py)) | The reader validates an empty guard tree of the table, which each schema change marks. The commit does so for each relation that it has read and not written. A change before the first write is found by comparing catalogs | A check at the placement: it misses large transactions, and a change that is applied between the placement and the append |
 
 A separate marker would fail its own transaction's earlier plain reads, so those become validated ones if their leaves are unchanged.
-A successful write or lock of a transaction that then rolls back still sets no marker. It would have to precede the statement's result, on every table.
+One window remains, until a table's first marker: the other transaction can commit between a write and its rollback. Only the results
+inside the transaction that rolls back show that, and its commit would have failed. Making that `ROLLBACK` fail with `40001` was rejected, because drivers expect no error there.
 
 ## Moving the snapshot
 

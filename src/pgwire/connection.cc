@@ -54,6 +54,8 @@ ConnectionState Connection::run() {
   const Result<ConnectionState> outcome = commands_ ? commands_->run() : serve_startup();
   if (outcome == ConnectionState::kIdle) return ConnectionState::kIdle;
   // The transaction ends now, because the last write can wait for a client that never reads.
+  if (session_ && (outcome || outcome.error()->code != ErrorCode::kAdminShutdown))
+    session_->roll_back_transaction();
   end_session();
   if (!outcome && outcome.error()->code != ErrorCode::kConnectionFailure) {
     add_report(writer_, Severity::kFatal, outcome.error());

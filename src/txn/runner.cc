@@ -74,6 +74,10 @@ Result<void> Runner::confirm_reads(Transaction& transaction) {
   return pages->get_freshness().can_move_view() ? pages->confirm_leaves() : Result<void>();
 }
 
+Result<void> Runner::publish_rollback(Transaction& transaction, bool is_ending) {
+  return dynamic_cast<RowTransaction&>(transaction).publish_rollback(is_ending);
+}
+
 Result<void> Runner::run_prerequisite(PageBody body) {
   const MonitorScope lock = writer_.acquire_lock();
   return run_without_spilling(
@@ -174,8 +178,8 @@ Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& optio
     writer_.get_monitor().hold();
   }
   if (!result && depends_on_data(result)) {
-    // The client can act on a unique violation, although nothing commits (W15).
-    Result<void> marker_result = transaction->commit_shared_lock_markers(services_);
+    // The client can act on the failure, although nothing commits (W15).
+    Result<void> marker_result = transaction->publish_rollback(services_);
     if (!marker_result) result = std::move(marker_result);
   }
   if (transaction->is_long()) retry_state.kind = TurnKind::kExclusive;

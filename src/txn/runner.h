@@ -23,6 +23,7 @@ class Runner final : public TransactionRunner {
   std::unique_ptr<TransactionRunner> create_nested_runner() override;
   Result<std::unique_ptr<Transaction>> begin(const TransactionOptions& options) override;
   Result<void> commit(std::unique_ptr<Transaction> transaction) override;
+  Result<void> publish_rollback(Transaction& transaction, bool is_ending) override;
   void release_turn() override;
   Result<void> renew_turn() override;
   bool postpone_turn(Transaction& transaction) override;

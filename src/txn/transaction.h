@@ -70,6 +70,8 @@ enum class RowLockKind : std::uint8_t {
   kKeyUpdate,
   // Erases an entry of a unique secondary index.
   kUniqueErase,
+  // Inserts a row whose key does not come from a generator.
+  kExplicitInsert,
 };
 
 struct QueryOptions {

@@ -64,6 +64,12 @@ class TransactionRunner {
   virtual Result<std::unique_ptr<Transaction>> begin(const TransactionOptions& options) = 0;
   virtual Result<void> commit(std::unique_ptr<Transaction> transaction) = 0;
 
+  // Call before the client learns of a rollback of transaction, other than one for a conflict
+  // (W15). is_ending is false after a rollback to a savepoint. Can suspend.
+  virtual Result<void> publish_rollback(Transaction& /*transaction*/, bool /*is_ending*/) {
+    return {};
+  }
+
   // Ends the reservation of pages that begin makes for the retry of a loser. Call when such a
   // transaction ends without a commit.
   virtual void release_turn() = 0;

@@ -83,6 +83,7 @@ TreeKey RandomStatements::draw_key(bool is_checked) {
 Result<void> RandomStatements::run_read(ReadMode mode) {
   const TreeKey key = draw_key(/*is_checked=*/mode != ReadMode::kSnapshot);
   if (mode != ReadMode::kExclusive && random_.draw_bool()) return run_scan(key, mode);
+  if (mode != ReadMode::kSnapshot) model_.record_locking_clause(key.tree);
   TRY(read_row(key, mode));
   if (mode == ReadMode::kExclusive) model_.record_lock(key);
   return {};
@@ -131,6 +132,7 @@ Result<void> RandomStatements::run_write() {
 
   const TreeId index_tree = get_index_tree(key.tree);
   const std::optional<std::string> old_value = TRY(read_row(key, ReadMode::kSnapshot));
+  transaction_.record_row_lock(key.tree, key.key, RowLockKind::kUpdate);
   if (old_value)
     TRY(transaction_.write_derived(index_tree, make_index_key(key.key, *old_value), std::nullopt));
   if (old_value && random_.draw_bool(0.2)) {

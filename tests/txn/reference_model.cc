@@ -72,6 +72,17 @@ void ModelTransaction::record_lock(const TreeKey& key) {
   locked_trees_.insert(key.tree);
 }
 
+void ModelTransaction::record_locking_clause(TreeId tree) {
+  std::set<TreeId> marked_trees = released_trees_;
+  marked_trees.insert(tree);
+  for (const Version& version : history_) {
+    if (!version.used_trees.empty()) continue;
+    std::erase_if(marked_trees, [&](TreeId other) { return version.marked_trees.contains(other); });
+  }
+  if (!marked_trees.empty())
+    history_.push_back({.entries = history_.back().entries, .marked_trees = marked_trees});
+}
+
 void ModelTransaction::record_write(const TreeKey& key, std::optional<std::string> value) {
   record_lock(key);
   has_changed_key_ |= !value;
@@ -109,7 +120,9 @@ void ModelTransaction::record_failure() {
 bool ModelTransaction::may_conflict() const {
   const auto uses_checked_tree = [&](const Version& version) {
     return std::ranges::find_first_of(version.used_trees, checked_trees_) !=
-           version.used_trees.end();
+               version.used_trees.end() ||
+           std::ranges::find_first_of(version.marked_trees, locked_trees_) !=
+               version.marked_trees.end();
   };
   const auto is_stale = [](const Read& read) {
     return !read.matches_version(read.statement_version);

@@ -42,6 +42,8 @@ class ModelTransaction {
   void check_read(TreeId tree, bool is_range, ReadMode mode, Query query,
                   const std::string& result);
   void record_lock(const TreeKey& key);
+  // A locking clause sets the marker of tree at once.
+  void record_locking_clause(TreeId tree);
   void record_insert_attempt() { has_changed_key_ = true; }
   // value is absent for an erase.
   void record_write(const TreeKey& key, std::optional<std::string> value);

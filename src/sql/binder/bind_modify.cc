@@ -68,11 +68,15 @@ class InsertBinder {
       : state_(state), outer_(outer), insert_(insert), table_(table), row_(state, table) {}
 
   Result<BoundQuery> bind() {
+    explicit_columns_.resize(table_.columns.size());
     Node source = TRY(bind_source());
     TRY(row_.assign_defaults());
     if (is_single_row_) row_.sort_assignments();
     if (insert_.row_filter) source = TRY(add_row_filter(std::move(source)));
-    Modify modify{.kind = Modify::Kind::kInsert, .table = &table_, .new_row = TRY(row_.finish())};
+    Modify modify{.kind = Modify::Kind::kInsert,
+                  .table = &table_,
+                  .new_row = TRY(row_.finish()),
+                  .explicit_columns = explicit_columns_};
     if (insert_.on_conflict) TRY(bind_on_conflict(*insert_.on_conflict, modify));
     Scope scope{.parent = &outer_};
     if (!insert_.returning.empty()) {
@@ -113,6 +117,7 @@ class InsertBinder {
     const bool is_ignored = insert_.overriding == Overriding::kUserValue &&
                             table_.columns[column_index].identity != IdentityKind::kNone;
     if (is_ignored) return row_.bind_default(column_index);
+    explicit_columns_[column_index] = true;
     return value;
   }
 
@@ -217,6 +222,7 @@ class InsertBinder {
   const ast::Insert& insert_;
   const TableSchema& table_;
   NewRowBuilder row_;
+  std::vector<bool> explicit_columns_;
   bool is_single_row_ = false;
 };
 

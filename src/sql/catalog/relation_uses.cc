@@ -3,12 +3,35 @@
 #include <set>
 
 #include "sql/catalog/system_trees.h"
+#include "txn/conflict_error.h"
 
 namespace quorate {
 namespace {
 
 TreeId get_guard_tree(ObjectId view_id) {
   return get_system_tree(kFirstViewGuardTreeIndex + view_id % kViewGuardTreeCount);
+}
+
+bool are_columns_equal(const ColumnSchema& left, const ColumnSchema& right) {
+  return left.id == right.id && left.name == right.name && left.type == right.type;
+}
+
+// Returns whether the relation keeps its name, its rows and each of its old columns.
+bool has_same_definition(const Catalog& old_catalog, const Catalog& catalog, ObjectId id) {
+  const CatalogObject* const old_object = old_catalog.find_any_object(id);
+  const CatalogObject* const object = catalog.find_any_object(id);
+  if (old_object == nullptr || object == nullptr ||
+      get_object_name(*old_object) != get_object_name(*object) ||
+      old_catalog.get_namespace_of(id) != catalog.get_namespace_of(id)) {
+    return false;
+  }
+  if (const auto* view = std::get_if<ViewSchema>(object))
+    return view->sql == std::get<ViewSchema>(*old_object).sql;
+  const auto& old_table = std::get<TableSchema>(*old_object);
+  const auto& table = std::get<TableSchema>(*object);
+  return table.get_clustered_index().tree == old_table.get_clustered_index().tree &&
+         std::ranges::mismatch(old_table.columns, table.columns, are_columns_equal).in1 ==
+             old_table.columns.end();
 }
 
 }  // namespace
@@ -24,20 +47,44 @@ Result<void> lock_view_guard(Transaction& transaction, ObjectId view_id) {
 }
 
 Result<void> record_relation_read(StatementContext& context, ObjectId relation_id,
-                                  std::optional<ReadMode> guard_mode, bool reads_table_guards) {
+                                  std::optional<ReadMode> guard_mode) {
   std::set<ObjectId> visited_view_ids;
   for (absl::InlinedVector<ObjectId, 8> pending_ids = {relation_id}; !pending_ids.empty();) {
     const CatalogObject* object = context.catalog->find_any_object(pending_ids.back());
     pending_ids.pop_back();
     if (const auto* table = std::get_if<TableSchema>(object)) {
       context.used_trees.record_read(*table, table->get_clustered_index());
-      if (guard_mode && reads_table_guards)
-        TRY(context.transaction->contains(get_table_guard_tree(table->id), "", *guard_mode));
+      context.used_trees.record_relation(table->id);
     }
     const auto* view = std::get_if<ViewSchema>(object);
     if (view == nullptr || !visited_view_ids.insert(view->id).second) continue;
+    context.used_trees.record_relation(view->id);
     if (guard_mode) TRY(context.transaction->contains(get_guard_tree(view->id), "", *guard_mode));
     pending_ids.insert(pending_ids.end(), view->dependencies.begin(), view->dependencies.end());
+  }
+  return {};
+}
+
+void record_catalog_move(StatementContext& context, const Catalog& old_catalog) {
+  UsedTrees& used_trees = context.used_trees;
+  used_trees.update_trees(old_catalog, *context.catalog);
+  for (const ObjectId id : used_trees.get_relation_ids()) {
+    if (!has_same_definition(old_catalog, *context.catalog, id))
+      used_trees.record_outdated_relation();
+  }
+}
+
+Result<void> validate_relation_reads(StatementContext& context, bool keeps_all_writes) {
+  const UsedTrees& used_trees = context.used_trees;
+  if (used_trees.has_outdated_relation())
+    return make_conflict_error("a schema change of a relation that this transaction has read");
+  for (const ObjectId id : used_trees.get_relation_ids()) {
+    const auto* table = context.catalog->find_object<TableSchema>(id);
+    // C1 already applies to a tree that the commit writes.
+    if (table != nullptr && keeps_all_writes && used_trees.has_written(*table)) continue;
+    const bool is_view = context.catalog->find_object<ViewSchema>(id) != nullptr;
+    TRY(context.transaction->contains(is_view ? get_guard_tree(id) : get_table_guard_tree(id), "",
+                                      ReadMode::kValidated));
   }
   return {};
 }

@@ -15,9 +15,15 @@ Result<void> lock_view_guard(Transaction& transaction, ObjectId view_id);
 [[nodiscard]] TreeId get_table_guard_tree(ObjectId table_id);
 
 // Adds relation_id, or the tables below a view, to the reads of context.used_trees. If guard_mode
-// is set, reads the guard of each view and, with reads_table_guards, of each table.
+// is set, reads the guard of each view.
 Result<void> record_relation_read(StatementContext& context, ObjectId relation_id,
-                                  std::optional<ReadMode> guard_mode,
-                                  bool reads_table_guards = false);
+                                  std::optional<ReadMode> guard_mode);
+
+// Call when READ COMMITTED has moved from old_catalog to that of context.
+void record_catalog_move(StatementContext& context, const Catalog& old_catalog);
+
+// PostgreSQL makes a change of a relation wait for its readers. This makes the commit of a reader
+// fail instead, if such a change precedes it. keeps_all_writes says that none was rolled back.
+Result<void> validate_relation_reads(StatementContext& context, bool keeps_all_writes);
 
 }  // namespace quorate

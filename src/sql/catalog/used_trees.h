@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,11 @@ class UsedTrees {
     const Read read{table.id, table.get_clustered_index().tree, index.tree, is_unbounded};
     if (std::find(reads_.rbegin(), reads_.rend(), read) == reads_.rend()) reads_.push_back(read);
   }
+  // For a table or view that a plan reads.
+  void record_relation(ObjectId id) {
+    if (std::ranges::count(relation_ids_, id) == 0) relation_ids_.push_back(id);
+  }
+  void record_outdated_relation() { has_outdated_relation_ = true; }
   void record_write(const TableSchema& table) {
     const TreeId tree = table.get_clustered_index().tree;
     auto* const written = std::ranges::find(written_trees_, tree, &WrittenTree::tree);
@@ -123,6 +129,9 @@ class UsedTrees {
   [[nodiscard]] bool was_replaced(ObjectId table_id) const {
     return replaced_table_ids_.contains(table_id);
   }
+  [[nodiscard]] std::span<const ObjectId> get_relation_ids() const { return relation_ids_; }
+  // Returns whether another transaction has redefined one of those after the read.
+  [[nodiscard]] bool has_outdated_relation() const { return has_outdated_relation_; }
   // Returns the tables whose definition was replaced or erased.
   [[nodiscard]] const std::set<ObjectId>& get_altered_table_ids() const {
     return altered_table_ids_;
@@ -130,6 +139,8 @@ class UsedTrees {
 
   void clear() {
     reads_.clear();
+    relation_ids_.clear();
+    has_outdated_relation_ = false;
     schema_scans_.clear();
     written_trees_.clear();
     read_counter_keys_.clear();
@@ -155,6 +166,8 @@ class UsedTrees {
   };
 
   absl::InlinedVector<Read, 16> reads_;
+  absl::InlinedVector<ObjectId, 8> relation_ids_;
+  bool has_outdated_relation_ = false;
   std::vector<Read> schema_scans_;
   absl::InlinedVector<WrittenTree, 8> written_trees_;
   absl::InlinedVector<std::string, 4> read_counter_keys_;

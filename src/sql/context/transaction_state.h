@@ -47,6 +47,8 @@ struct ExecutionState {
   ExecutionKind kind = ExecutionKind::kInteractive;
   // Maintained by UndoLog.
   bool has_savepoint = false;
+  // Also if it has been released.
+  bool has_used_savepoint = false;
   bool has_read_tables = false;
   bool has_writing_statement = false;
   // The current statement has acquired an advisory lock, so the snapshot can lack the commits of

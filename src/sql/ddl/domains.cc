@@ -42,7 +42,7 @@ class DomainAlteration {
   Result<void> operator()(const ast::SetColumnDefault& action) const {
     domain_.default_sql =
         action.value ? TRY(format_default(context_, domain_.base_type, *action.value)) : "";
-    return {};
+    return validate_columns(ErrorCode::kCheckViolation, /*condition_sql=*/"");
   }
 
   Result<void> operator()(const ast::SetColumnNotNull& action) const {
@@ -116,7 +116,7 @@ class DomainAlteration {
                       R"(constraint "{}" for domain "{}" already exists)", name, domain_.name);
   }
 
-  // Makes a new constraint a schema change of each table that stores the domain. Fails with code if
+  // Makes the alteration a schema change of each table that stores the domain. Fails with code if
   // condition_sql, unless it is empty, is false for a stored value.
   [[nodiscard]] Result<void> validate_columns(ErrorCode code,
                                               std::string_view condition_sql) const {

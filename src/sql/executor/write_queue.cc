@@ -58,7 +58,8 @@ Result<void> flush_write_queues(Frame& frame) {
 WriteQueue::WriteQueue(Frame& frame, const plan::Modify& modify)
     : frame_(frame),
       modify_(modify),
-      writer_(*frame.context->catalog, *modify.table, modify.updated_columns),
+      writer_(*frame.context->catalog, *modify.table, modify.updated_columns,
+              modify.explicit_columns),
       deferred_writes_(
           frame.memory,
           kHeaderWidth + (modify.kind == Kind::kDelete ? 0 : modify.table->columns.size())) {

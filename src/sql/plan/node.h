@@ -368,6 +368,8 @@ struct Modify {
   NewRow new_row;
   // The columns in SET, also that of ON CONFLICT.
   std::vector<bool> updated_columns;
+  // The columns that kInsert can give another value than their default.
+  std::vector<bool> explicit_columns;
   // The stored row that kUpdate or kDelete changes.
   Slot key_slot = 0;
   Slot value_slot = 0;

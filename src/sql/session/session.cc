@@ -79,6 +79,10 @@ void Session::fail_transaction() {
   state_->activity.record_idle();
 }
 
+void Session::roll_back_transaction() {
+  state_->transactions.roll_back();
+}
+
 void Session::interrupt(const Error& error) {
   state_->interrupt(error);
 }

@@ -56,6 +56,8 @@ class Session {
 
   // Aborts the transaction as a failed statement would, for a failure outside the session.
   void fail_transaction();
+  // Call when the client has disconnected. Unlike the destructor, it can suspend.
+  void roll_back_transaction();
 
   // Makes the current execute call, if there is one, fail with error. Callable from any fiber.
   void interrupt(const Error& error);

@@ -195,15 +195,8 @@ Result<void> TransactionController::record_plan(const Plan& plan) {
     // The commit validates it if it validates the rows of this statement.
     guard_mode = ReadMode::kSnapshot;
   }
-  const bool reads_table_guards =
-      is_interactive() && state_.execution.has_writing_statement && get_options().is_read_committed;
   for (const RelationAccess& access : plan.accesses) {
-    if (!is_read(access)) continue;
-    // The commit does not validate the rows that the first writing statement copies.
-    const bool is_source = reads_table_guards && plan.is_modifying &&
-                           access.command == QueryCommand::kSelect && !skips_locked_rows(plan);
-    TRY(record_relation_read(context_, access.id, is_source ? ReadMode::kValidated : guard_mode,
-                             reads_table_guards));
+    if (is_read(access)) TRY(record_relation_read(context_, access.id, guard_mode));
   }
   return {};
 }
@@ -240,7 +233,7 @@ Result<void> TransactionController::load_snapshot_catalog() {
   const std::shared_ptr<const Catalog> old_catalog = context_.get_catalog();
   TRY(attach_transaction(transaction));
   state_.replay_log.stop_recording();
-  context_.used_trees.update_trees(*old_catalog, *context_.catalog);
+  record_catalog_move(context_, *old_catalog);
   undo_log_.attach_catalog();
   return {};
 }
@@ -386,7 +379,7 @@ Result<bool> TransactionController::end_block(const ast::EndTransaction& stateme
   if (commits) {
     TRY(commit());
   } else {
-    end_transaction(/*is_committed=*/false);
+    roll_back();
   }
   if (statement.chains) {
     TRY(begin_block(chained));
@@ -407,12 +400,14 @@ Result<void> TransactionController::execute_savepoint_command(
   }
   if (statement.kind == Kind::kRelease) return undo_log_.release_savepoint(*index);
   undo_log_.roll_back_to(*index);
+  publish_rollback(/*is_ending=*/false);
   return {};
 }
 
 Result<std::size_t> TransactionController::create_savepoint(std::string name) {
   // A rollback invalidates tree cursors that running portals could open from now on.
   TRY(portals_.buffer_running_portals());
+  state_.execution.has_used_savepoint = true;
   return undo_log_.create_savepoint(std::move(name));
 }
 
@@ -433,8 +428,23 @@ Result<void> TransactionController::commit() {
   return result;
 }
 
+void TransactionController::roll_back() {
+  publish_rollback(/*is_ending=*/true);
+  end_transaction(/*is_committed=*/false);
+}
+
+// A rollback cannot fail, and must not wait for a quorum.
+void TransactionController::publish_rollback(bool is_ending) {
+  if (is_interactive() && state_.execution.has_writing_statement && !state_.has_lost &&
+      context_.shared.transaction_manager.is_available()) {
+    std::ignore = context_.runner->publish_rollback(*interactive_transaction_, is_ending);
+  }
+}
+
 void TransactionController::fail(bool has_lost) {
   state_.has_lost |= has_lost;
+  if (!state_.execution.has_savepoint || state_.status == TransactionStatus::kIdle)
+    publish_rollback(/*is_ending=*/true);
   context_.freezer.record_statement_failure();
   if (state_.status == TransactionStatus::kIdle) {
     end_transaction(/*is_committed=*/false);
@@ -499,6 +509,8 @@ Result<void> TransactionController::prepare_commit() {
   const bool is_replay = execution.kind == ExecutionKind::kReplay;
   if (execution.has_writing_statement || is_replay || context_.settings.is_serializable())
     TRY(validate_drop_guard(context_, *execution.snapshot_catalog));
+  if (execution.has_writing_statement && get_options().is_read_committed)
+    TRY(validate_relation_reads(context_, /*keeps_all_writes=*/!execution.has_used_savepoint));
   if (!is_replay) {
     TRY(record_rewound_counters(context_));
     TRY(cover_concurrent_writes(context_,

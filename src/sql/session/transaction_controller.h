@@ -90,7 +90,7 @@ class TransactionController {
   // Ends the transaction, also on failure.
   Result<void> commit();
 
-  void roll_back() { end_transaction(/*is_committed=*/false); }
+  void roll_back();
 
   // Reacts to a failed statement: leaves a block in the failed state, or rolls back.
   void fail(bool has_lost);
@@ -117,6 +117,7 @@ class TransactionController {
   Result<void> commit_interactive();
   Result<void> replay_transaction(Error conflict);
   // Discards the writes of an interactive transaction.
+  void publish_rollback(bool is_ending);
   void discard_transaction();
   void end_transaction(bool is_committed);
 

@@ -35,9 +35,11 @@ ColumnMask get_key_columns(const TableSchema& table) {
 }
 
 // Returns whether the row key is hidden, or has a column that a sequence or a UUID generator fills.
-bool has_generated_key(const TableSchema& table) {
+// explicit_columns, which may be empty, do not count.
+bool has_generated_key(const TableSchema& table, const ColumnMask& explicit_columns) {
   const std::vector<std::uint16_t> columns = table.get_clustered_index().get_column_indexes();
   return columns.empty() || std::ranges::any_of(columns, [&](std::uint16_t column_index) {
+           if (!explicit_columns.empty() && explicit_columns[column_index]) return false;
            const std::string& sql = table.columns[column_index].default_sql;
            return sql.starts_with("nextval(") || sql.starts_with("gen_random_uuid(");
          });
@@ -83,7 +85,7 @@ Result<void> discard_fields(StatementContext& context, const TableSchema& table,
 }  // namespace
 
 TableWriter::TableWriter(const Catalog& catalog, const TableSchema& table,
-                         const ColumnMask& updated_columns)
+                         const ColumnMask& updated_columns, const ColumnMask& explicit_columns)
     : catalog_(&catalog),
       table_(&table),
       referencing_keys_(catalog.get_referencing_keys(table.id)),
@@ -113,7 +115,8 @@ TableWriter::TableWriter(const Catalog& catalog, const TableSchema& table,
       proposal_writers_.emplace_back(proposal, *proposed_table);
     }
   }
-  has_generated_key_ = has_generated_key(table);
+  has_key_generator_ = has_generated_key(table, {});
+  has_generated_key_ = has_key_generator_ && has_generated_key(table, explicit_columns);
   updates_row_key_ = is_index_updated(table.get_clustered_index());
   for (const IndexSchema& index : get_secondary_indexes(table)) {
     if (index.is_maintained && (updates_row_key_ || is_index_updated(index))) {
@@ -331,8 +334,11 @@ Result<void> TableWriter::insert_encoded_row(StatementContext& context,
   const IndexSchema& index = table_->get_clustered_index();
   Transaction& transaction = *context.transaction;
   const bool is_generated = has_generated_key_ || has_key_from_sequence(context, *table_, row);
-  if (TRY(is_generated ? transaction.insert_generated(index.tree, row_key_, row_value_)
-                       : transaction.insert(index.tree, row_key_, row_value_))) {
+  if (!is_generated)
+    transaction.record_row_lock(index.tree, row_key_, RowLockKind::kExplicitInsert);
+  if (TRY(is_generated || has_key_generator_
+              ? transaction.insert_generated(index.tree, row_key_, row_value_)
+              : transaction.insert(index.tree, row_key_, row_value_))) {
     return {};
   }
   record_duplicate_key(context, *table_, row_key_);

@@ -19,9 +19,9 @@ namespace quorate {
 class TableWriter {
  public:
   // catalog and table must outlive the writer. updated_columns are those that update_row assigns;
-  // it may be empty if update_row is never called.
+  // it may be empty if update_row is never called. For explicit_columns, see plan::Modify.
   TableWriter(const Catalog& catalog, const TableSchema& table,
-              const ColumnMask& updated_columns = {});
+              const ColumnMask& updated_columns = {}, const ColumnMask& explicit_columns = {});
 
   // Declares that the statement can also change those columns of other_table, or delete its rows if
   // all are selected. If they are referenced, this writer's rows are checked only at its end.
@@ -80,6 +80,8 @@ class TableWriter {
   // For each column, where an update takes its field from.
   std::vector<FieldSource> field_sources_;
   std::vector<std::uint16_t> updated_columns_;
+  bool has_key_generator_ = false;
+  // The inserted rows use that generator.
   bool has_generated_key_ = false;
   bool updates_row_key_ = false;
   // The secondary indexes that an update can change.

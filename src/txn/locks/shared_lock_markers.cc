@@ -10,79 +10,112 @@
 namespace quorate {
 namespace {
 
-TreeKey locate_shared_lock_marker(TreeId tree) {
-  std::string key = encode(tree);
+using MarkerId = SharedLockMarkers::MarkerId;
+using RowKind = SharedLockMarkers::RowKind;
+
+TreeKey locate_shared_lock_marker(MarkerId id) {
+  const std::string key = encode(id.first);
   return {TreeId{static_cast<std::uint64_t>(kFirstSharedLockTree) +
                  compute_checksum(key) % kSharedLockTreeCount},
-          std::move(key)};
+          id.second == RowKind::kNew ? key + 'n' : key};
 }
 
-Result<bool> has_marker(ReadView& view, TreeId tree) {
-  const TreeKey marker = locate_shared_lock_marker(tree);
+Result<bool> has_marker(ReadView& view, MarkerId id) {
+  const TreeKey marker = locate_shared_lock_marker(id);
   return TRY(find_position(view, marker.tree, marker.key)).has_key(marker.key);
 }
 
-Result<void> set_marker(PageTransaction& transaction, TreeId tree) {
-  if (transaction.has_allocated(tree) || TRY(has_marker(transaction.get_view(), tree))) return {};
-  const TreeKey marker = locate_shared_lock_marker(tree);
+Result<bool> lacks_marker(PageTransaction& transaction, MarkerId id) {
+  return !transaction.has_allocated(id.first) && !TRY(has_marker(transaction.get_view(), id));
+}
+
+Result<void> set_marker(PageTransaction& transaction, MarkerId id) {
+  if (!TRY(lacks_marker(transaction, id))) return {};
+  const TreeKey marker = locate_shared_lock_marker(id);
   return transaction.put(marker.tree, marker.key, "");
 }
 
 }  // namespace
 
 void SharedLockMarkers::record_lock(TreeId tree, RowLockKind kind) {
-  if (kind != RowLockKind::kShare) return;
-  if (std::ranges::count(locked_trees_, tree) == 0) locked_trees_.push_back(tree);
+  using enum RowLockKind;
+  if (kind != kShare && kind != kUpdate && kind != kExplicitInsert) return;
+  const MarkerId id(tree, kind == kExplicitInsert ? RowKind::kNew : RowKind::kExisting);
+  auto* lock = std::ranges::find(locks_, id, &Lock::marker);
+  if (lock == locks_.end()) lock = &locks_.emplace_back(Lock{id});
+  lock->savepoint_count = savepoint_count_;
+  if (kind == kShare) lock->state = std::max(lock->state, Lock::State::kNeedsMarker);
 }
 
-void SharedLockMarkers::record_write(TreeId tree) {
-  if (std::ranges::count(written_trees_, tree) == 0) written_trees_.push_back(tree);
+void SharedLockMarkers::record_write(TreeId tree, RowKind kind) {
+  if (std::ranges::count(writes_, MarkerId(tree, kind)) == 0) writes_.emplace_back(tree, kind);
+}
+
+void SharedLockMarkers::create_savepoint(SavepointId savepoint) {
+  const auto index = static_cast<std::size_t>(savepoint);
+  for (Lock& lock : locks_) {
+    lock.savepoint_count = std::min(lock.savepoint_count, index);
+  }
+  savepoint_count_ = index + 1;
+}
+
+void SharedLockMarkers::roll_back_to(std::optional<SavepointId> savepoint) {
+  for (Lock& lock : locks_) {
+    if (!savepoint || static_cast<std::size_t>(*savepoint) < lock.savepoint_count)
+      lock.state = std::max(lock.state, Lock::State::kNeedsMarker);
+  }
 }
 
 Result<bool> SharedLockMarkers::has_marked_write(ReadView& view) {
-  for (; unmarked_count_ < written_trees_.size(); ++unmarked_count_) {
-    if (TRY(has_marker(view, written_trees_[unmarked_count_]))) return true;
+  for (; unmarked_count_ < writes_.size(); ++unmarked_count_) {
+    if (TRY(has_marker(view, writes_[unmarked_count_]))) return true;
   }
   return false;
 }
 
-Result<bool> SharedLockMarkers::has_unmarked_lock(PageTransaction& target) const {
-  for (const TreeId tree : locked_trees_) {
-    if (!target.has_allocated(tree) && !TRY(has_marker(target.get_view(), tree))) return true;
+Result<bool> SharedLockMarkers::has_unmarked_lock(PageTransaction& target) {
+  for (Lock& lock : locks_) {
+    if (lock.state != Lock::State::kNeedsMarker) continue;
+    if (TRY(lacks_marker(target, lock.marker))) return true;
+    lock.state = Lock::State::kHasMarker;
   }
   return false;
 }
 
 Result<bool> SharedLockMarkers::add_to_attempt(PageTransaction& target) {
-  for (const TreeId tree : std::span(written_trees_).first(required_count_)) {
-    const TreeKey marker = locate_shared_lock_marker(tree);
+  for (const MarkerId& id : std::span(writes_).first(required_count_)) {
+    const TreeKey marker = locate_shared_lock_marker(id);
     if (TRY(target.contains(marker.tree, marker.key, ReadMode::kValidated))) return false;
   }
-  for (const TreeId tree : locked_trees_) {
-    TRY(set_marker(target, tree));
+  for (const Lock& lock : locks_) {
+    if (lock.state == Lock::State::kNeedsMarker) TRY(set_marker(target, lock.marker));
   }
   return true;
 }
 
 Result<void> SharedLockMarkers::commit_markers(TransactionServices& services,
                                                PageTransaction& target, bool may_fail_target) {
-  for (const TreeId tree : std::exchange(locked_trees_, {})) {
-    if (target.has_allocated(tree) || TRY(has_marker(target.get_view(), tree))) continue;
-    // The separate transaction would fail the validation of target.
-    if (!may_fail_target &&
-        std::ranges::count(std::span(written_trees_).first(required_count_), tree) > 0) {
-      locked_trees_.push_back(tree);
-      continue;
+  for (Lock& lock : locks_) {
+    if (lock.state != Lock::State::kNeedsMarker) continue;
+    if (TRY(lacks_marker(target, lock.marker))) {
+      // The separate transaction would fail the validation of target.
+      if (!may_fail_target &&
+          std::ranges::count(std::span(writes_).first(required_count_), lock.marker) > 0) {
+        continue;
+      }
+      TRY(Runner(services).run_prerequisite(
+          [&](PageTransaction& transaction) { return set_marker(transaction, lock.marker); }));
     }
-    TRY(Runner(services).run_prerequisite(
-        [&](PageTransaction& transaction) { return set_marker(transaction, tree); }));
+    lock.state = Lock::State::kHasMarker;
   }
   return {};
 }
 
 Result<void> erase_shared_lock_marker(Transaction& transaction, TreeId tree) {
-  const TreeKey marker = locate_shared_lock_marker(tree);
-  TRY(transaction.erase(marker.tree, marker.key));
+  for (const RowKind kind : {RowKind::kExisting, RowKind::kNew}) {
+    const TreeKey marker = locate_shared_lock_marker({tree, kind});
+    TRY(transaction.erase(marker.tree, marker.key));
+  }
   return {};
 }
 

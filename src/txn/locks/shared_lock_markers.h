@@ -1,12 +1,11 @@
 #pragma once
 
-// PostgreSQL makes some statements wait for a transaction that has changed a row: FOR SHARE, ON
-// CONFLICT DO NOTHING, and an insertion of its unique key. Here they can finish first. The later
-// reads of that transaction must then see the writes of their sessions, so they cannot be plain
-// reads (W15).
+// PostgreSQL makes a statement wait for a transaction that has changed its row. Here it can finish
+// first, and no conflict follows if its lock is shared or is rolled back. The later reads of that
+// transaction must then see the writes of the statement's session, so they cannot be plain (W15).
 //
-// The first such statement on a tree therefore sets a permanent marker. A transaction with plain
-// reads validates that the trees which it had written before them have none.
+// The first such lock in a tree therefore sets a permanent marker. A transaction with plain reads
+// validates that the trees which it had written before them have none.
 
 #include <absl/container/inlined_vector.h>
 
@@ -20,8 +19,16 @@ struct TransactionServices;
 
 class SharedLockMarkers {
  public:
+  // A new row blocks only other insertions, so those have a separate marker.
+  enum class RowKind : std::uint8_t { kExisting, kNew };
+  using MarkerId = std::pair<TreeId, RowKind>;
+
   void record_lock(TreeId tree, RowLockKind kind);
-  void record_write(TreeId tree);
+  void record_write(TreeId tree, RowKind kind);
+
+  void create_savepoint(SavepointId savepoint);
+  // Makes the locks since savepoint, or without one all locks, count as shared ones.
+  void roll_back_to(std::optional<SavepointId> savepoint);
 
   // Returns whether view has a marker of a tree that has been written so far.
   Result<bool> has_marked_write(ReadView& view);
@@ -32,7 +39,7 @@ class SharedLockMarkers {
   void clear_required_writes() { required_count_ = 0; }
 
   // Returns whether the snapshot of target lacks the marker of a tree that has been locked.
-  Result<bool> has_unmarked_lock(PageTransaction& target) const;
+  Result<bool> has_unmarked_lock(PageTransaction& target);
 
   // Makes the attempt of target validate and set the markers. Returns false if a marker that must
   // be absent is present.
@@ -46,16 +53,24 @@ class SharedLockMarkers {
                               bool may_fail_target = false);
 
  private:
-  using Trees = absl::InlinedVector<TreeId, 4>;
+  struct Lock {
+    enum class State : std::uint8_t { kExclusive, kNeedsMarker, kHasMarker };
 
-  Trees locked_trees_;
-  Trees written_trees_;
-  // Both count the first written_trees_.
+    MarkerId marker;
+    State state = State::kExclusive;
+    // A rollback to one of this many first savepoints releases the lock.
+    std::size_t savepoint_count = 0;
+  };
+
+  absl::InlinedVector<Lock, 4> locks_;
+  std::size_t savepoint_count_ = 0;
+  absl::InlinedVector<MarkerId, 4> writes_;
+  // Both count the first writes_.
   std::size_t unmarked_count_ = 0;
   std::size_t required_count_ = 0;
 };
 
-// Erases the marker of a tree that has been dropped.
+// Erases the markers of a tree that has been dropped.
 Result<void> erase_shared_lock_marker(Transaction& transaction, TreeId tree);
 
 }  // namespace quorate

@@ -344,12 +344,15 @@ Result<void> PageTransaction::drop_tree(TreeId tree) {
 
 SavepointId PageTransaction::create_savepoint() {
   deferred_.create_savepoint();
-  return buffer_.create_savepoint();
+  const SavepointId savepoint = buffer_.create_savepoint();
+  shared_lock_markers_.create_savepoint(savepoint);
+  return savepoint;
 }
 
 void PageTransaction::roll_back_to(SavepointId savepoint) {
   deferred_.roll_back_to(savepoint);
   guards_.handle_rollback();
+  shared_lock_markers_.roll_back_to(savepoint);
   markers_.roll_back_to(buffer_.get_generation(savepoint));
   buffer_.roll_back_to(savepoint);
   finish_rollback();

@@ -177,7 +177,9 @@ class PageTransaction final : public Transaction, private PageSource {
     has_yielded_ = original.has_yielded_;
   }
 
-  Result<void> commit_shared_lock_markers(TransactionServices& services) {
+  // Call before the client learns that a one-shot execution has failed (W15).
+  Result<void> publish_rollback(TransactionServices& services) {
+    shared_lock_markers_.roll_back_to(std::nullopt);
     return shared_lock_markers_.commit_markers(services, *this);
   }
 

@@ -120,6 +120,12 @@ Result<void> RowTransaction::commit_shared_lock_markers() {
       services_, *pages_, /*may_fail_target=*/is_buffering_ || has_duplicate_key_);
 }
 
+Result<void> RowTransaction::publish_rollback(bool is_ending) {
+  if (!is_ending) return commit_shared_lock_markers();
+  shared_lock_markers_.roll_back_to(std::nullopt);
+  return shared_lock_markers_.commit_markers(services_, *pages_, /*may_fail_target=*/true);
+}
+
 Result<void> RowTransaction::confirm_statement() {
   const MonitorScope lock = services_.writer.acquire_lock();
   TRY(commit_shared_lock_markers());
@@ -357,6 +363,11 @@ Result<std::optional<std::string_view>> RowTransaction::read_key(KeyRead read,
 Result<std::optional<std::string_view>> RowTransaction::get(TreeId tree, std::string_view key,
                                                             ReadMode mode) {
   TRY(enforce_limits());
+  // The client can act on a locked row before it rolls back.
+  if (statement_kind_ == StatementKind::kLocking && mode > ReadMode::kSnapshot) {
+    shared_lock_markers_.record_lock(tree, RowLockKind::kShare);
+    TRY(commit_shared_lock_markers());
+  }
   return read_key(make_read(tree, KeyRead::Kind::kValue, mode), key);
 }
 
@@ -413,13 +424,14 @@ Result<bool> RowTransaction::write_if(KeyRead read, std::string_view key,
 }
 
 Result<bool> RowTransaction::insert(TreeId tree, std::string_view key, std::string_view value) {
-  // A concurrent insertion of key that is rolled back sets no marker.
+  // A concurrent insertion of key sets a marker only when it is rolled back.
   validates_later_reads_ = true;
   return insert_key(tree, key, value, kFail);
 }
 
 Result<bool> RowTransaction::insert_generated(TreeId tree, std::string_view key,
                                               std::string_view value) {
+  shared_lock_markers_.record_write(tree, SharedLockMarkers::RowKind::kNew);
   return insert_key(tree, key, value, kMoveToNewLeaf);
 }
 
@@ -447,7 +459,7 @@ Result<bool> RowTransaction::insert_key(TreeId tree, std::string_view key, std::
 }
 
 Result<void> RowTransaction::put(TreeId tree, std::string_view key, std::string_view value) {
-  shared_lock_markers_.record_write(tree);
+  shared_lock_markers_.record_write(tree, SharedLockMarkers::RowKind::kExisting);
   TRY(write_if({.tree = tree, .on_leaf_conflict = kFail}, key, std::nullopt, value));
   return {};
 }
@@ -581,7 +593,9 @@ SavepointId RowTransaction::create_savepoint() {
   if (!is_buffering_) pages_->create_savepoint();
   savepoints_.push_back({reads_.get_next_number(), writes_.get_write_count(), altered_trees_.size(),
                          isolated_keys_.size(), shared_locks_.size()});
-  return SavepointId{savepoints_.size() - 1};
+  const SavepointId savepoint{savepoints_.size() - 1};
+  shared_lock_markers_.create_savepoint(savepoint);
+  return savepoint;
 }
 
 // The reads stay, because the client may have seen their results. Only their locks are released.
@@ -593,15 +607,13 @@ void RowTransaction::roll_back_to(SavepointId savepoint) {
   altered_trees_.resize(target.altered_tree_count);
   shared_locks_.resize(target.shared_lock_count);
   guards_.handle_rollback();
+  shared_lock_markers_.roll_back_to(savepoint);
   if (isolated_keys_.size() > target.isolated_key_count) {
     absl::erase_if(isolated_keys_, [&](const auto& entry) {
       return entry.second.earlier_key_count >= target.isolated_key_count;
     });
   }
   for (KeyRead& read : reads_.get_reads_from(target.first_read_number)) {
-    // PostgreSQL would have waited for this row lock, of which the commit shows nothing else.
-    if (read.mode == ReadMode::kExclusive && read.kind != KeyRead::Kind::kPresence)
-      shared_lock_markers_.record_lock(read.tree, RowLockKind::kShare);
     if (read.mode == ReadMode::kExclusive) read.mode = ReadMode::kSnapshot;
     read.on_leaf_conflict = kIgnore;
     read.is_written = false;

@@ -74,7 +74,8 @@ class RowTransaction final : public Transaction {
   void record_row_lock(TreeId tree, std::string_view key, RowLockKind kind) override {
     guards_.record_lock(tree, key, kind);
     shared_lock_markers_.record_lock(tree, kind);
-    validates_later_reads_ |= kind == RowLockKind::kUniqueErase;
+    validates_later_reads_ |=
+        kind == RowLockKind::kUniqueErase || kind == RowLockKind::kExplicitInsert;
   }
   bool enforce_leaf_conflicts() override {
     options_.is_replayed = false;
@@ -100,6 +101,9 @@ class RowTransaction final : public Transaction {
     return pages_->get_schema_version();
   }
   Result<void> check_for_interrupt() override { return pages_->check_for_interrupt(); }
+
+  // See TransactionRunner::publish_rollback.
+  Result<void> publish_rollback(bool is_ending);
 
   // Gives kValidated to the plain reads that the commit validates.
   void mark_validated_reads();

@@ -128,6 +128,67 @@ TEST_F(StatementSnapshotTest, ReadIsValidatedAfterAnInsertThatCommitsNothing) {
   }
 }
 
+TEST_F(StatementSnapshotTest, ReadIsValidatedAfterALockThatIsRolledBack) {
+  for (const auto& [write, rival] : std::vector<std::pair<std::string_view, std::string_view>>{
+           {kUpdate, kUpdate},
+           {kUpdate, "DELETE FROM accounts WHERE id = 1;"},
+           {kUpdate, "INSERT INTO notes SELECT NULL FROM accounts WHERE id = 1 FOR UPDATE;"},
+           {"INSERT INTO jobs VALUES (1);", "INSERT INTO jobs VALUES (1);"},
+           {"INSERT INTO jobs VALUES (1);", "INSERT INTO jobs VALUES (DEFAULT);"},
+           {"INSERT INTO jobs VALUES (DEFAULT);", "INSERT INTO jobs VALUES (1);"}}) {
+    for (const auto& [prefix, suffix] : std::vector<std::pair<std::string_view, std::string_view>>{
+             {"BEGIN;", "ROLLBACK"},
+             {"BEGIN; SAVEPOINT before_lock;", "ROLLBACK TO before_lock"},
+             {"BEGIN;", "SELECT 1 / (id - 1) FROM totals"},
+             {"", "SELECT 1 / (id - 1) FROM totals"},
+             {"DO $$ BEGIN ", "RAISE 'failure'; EXCEPTION WHEN OTHERS THEN NULL; END $$"}}) {
+      create_tables();
+      session_.run_statements(
+          "DROP TABLE IF EXISTS jobs; CREATE TABLE jobs (id serial PRIMARY KEY)");
+      begin_with(fmt::format("{}{}", write, kRead));
+      // Completes the sync point of the read.
+      strong_reader_.run_statements(kRead);
+      peer_.run_statements(kChangeRead);
+      peer_.execute_query(fmt::format("{}{}{}", prefix, rival, suffix));
+      EXPECT_EQ(commit(), "ERROR 40001") << write << prefix << rival << suffix;
+      peer_.run_statements("ROLLBACK");
+    }
+  }
+}
+
+TEST_F(StatementSnapshotTest, ReadIsValidatedBeforeALockingClauseIsRolledBack) {
+  begin_with(fmt::format("{}{}", kUpdate, kRead));
+  strong_reader_.run_statements(kRead);
+  peer_.run_statements(kChangeRead);
+  peer_.run_statements("BEGIN; SELECT FROM accounts WHERE id = 1 FOR UPDATE");
+  EXPECT_EQ(commit(), "ERROR 40001");
+}
+
+TEST_F(StatementSnapshotTest, SchemaChangeFailsAReadBeforeTheFirstWrite) {
+  for (const std::string_view change :
+       {"TRUNCATE notes", "ALTER TABLE notes RENAME total_id TO id", "DROP VIEW note_view"}) {
+    for (const bool precedes_write : {false, true}) {
+      session_.run_statements("DROP VIEW IF EXISTS note_view");
+      create_tables();
+      session_.run_statements("CREATE VIEW note_view AS TABLE notes");
+      begin_with("TABLE note_view");
+      if (precedes_write) peer_.run_statements(change);
+      session_.run_statements(kUpdate);
+      if (!precedes_write) peer_.run_statements(change);
+      EXPECT_EQ(commit(), "ERROR 40001") << change << precedes_write;
+    }
+  }
+}
+
+TEST_F(StatementSnapshotTest, InsertDoesNotCommitAReplacedDomainDefault) {
+  session_.run_statements(
+      "CREATE DOMAIN grade AS int DEFAULT 1; CREATE TABLE results (id int, score grade)");
+  begin_with(kUpdate);
+  peer_.run_statements("ALTER DOMAIN grade SET DEFAULT 2");
+  session_.run_statements("INSERT INTO results VALUES (1)");
+  EXPECT_EQ(commit(), "ERROR 40001");
+}
+
 TEST_F(StatementSnapshotTest, OwnFirstDuplicateKeyDoesNotFailAnEarlierPlainRead) {
   for (const std::string_view clause : {"", "ON CONFLICT DO NOTHING"}) {
     create_tables();

@@ -75,6 +75,11 @@ class BlockingRunner final : public TransactionRunner {
     return caller_.run_call([&] { return target_->confirm_reads(target); });
   }
 
+  Result<void> publish_rollback(Transaction& transaction, bool is_ending) override {
+    Transaction& target = dynamic_cast<BlockingTransaction&>(transaction).get_target();
+    return caller_.run_call([&] { return target_->publish_rollback(target, is_ending); });
+  }
+
   Result<void> run_one_shot(const TransactionOptions& options, Body body) override {
     ++writer_.one_shot_count;
     if (writer_.before_transaction) writer_.before_transaction();
