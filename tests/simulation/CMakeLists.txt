@@ -5,7 +5,8 @@ file(GLOB cluster_sources CONFIGURE_DEPENDS cluster/*.cc runtime/*.cc)
 # Only the simulator links the SQL layer, so that the scripted tests build quickly.
 file(GLOB sql_sources CONFIGURE_DEPENDS sql/*.cc)
 list(FILTER sql_sources EXCLUDE REGEX "/sql_history[a-z_]*\\.cc$")
-list(REMOVE_ITEM library_sources ${test_sources} ${cluster_sources} ${sql_sources}
+file(GLOB bench_sources CONFIGURE_DEPENDS bench/*.cc)
+list(REMOVE_ITEM library_sources ${test_sources} ${cluster_sources} ${sql_sources} ${bench_sources}
      ${CMAKE_CURRENT_SOURCE_DIR}/main.cc)
 
 add_library(quorate_simulated_cluster STATIC ${cluster_sources})
@@ -28,6 +29,12 @@ set_tests_properties(Simulator.QuickSeeds Simulator.SqlSeeds Simulator.LockSeeds
                      Simulator.MixedSeeds
                      PROPERTIES LABELS simulation PROCESSORS 2 COST 900)
 set_tests_properties(Simulator.QuickSeeds PROPERTIES PROCESSORS 4)
+
+add_executable(quorate_simulated_bench ${bench_sources})
+target_link_libraries(quorate_simulated_bench PRIVATE quorate_cli quorate_sql_test_support)
+add_test(NAME SimulatedBench.RunsAMix
+         COMMAND quorate_simulated_bench --mix hot-rows --clients 12 --rate 200 --warmup 0 --seconds 1)
+set_tests_properties(SimulatedBench.RunsAMix PROPERTIES LABELS simulation)
 
 add_executable(simulation_test ${test_sources})
 add_dependencies(simulation_test quorate_simulator)

@@ -20,7 +20,6 @@ struct BenchArguments {
   std::string ledger_path;
   LoadOptions load;
   RunOptions run;
-  std::vector<std::pair<std::string, int>> weights;
   DemoOptions demo;
   CheckOptions check;
 };
@@ -57,9 +56,7 @@ Result<void> execute_load(const BenchArguments& arguments) {
 Result<void> execute_run(const BenchArguments& arguments) {
   const Target target = TRY(resolve_target(arguments));
   Ledger ledger = TRY(read_ledger(target.ledger_path));
-  RunOptions options = arguments.run;
-  options.weights = {arguments.weights.begin(), arguments.weights.end()};
-  const RunPlan plan = TRY(plan_run(target.dsns, options, ledger));
+  const RunPlan plan = TRY(plan_run(target.dsns, arguments.run, ledger));
   // If this process dies, the next run must not reuse its request IDs.
   Ledger unfinished_ledger = ledger;
   ++unfinished_ledger.started_run_count;
@@ -168,9 +165,12 @@ void add_load_shape_options(CLI::App& command, RunOptions& options) {
   command.add_option("--seed", options.seed, "Random seed");
 }
 
-void add_transaction_options(CLI::App& command, BenchArguments& arguments) {
-  RunOptions& options = arguments.run;
-  command.add_option("--weight", arguments.weights, "CLASS=N: change one weight of the mix")
+void add_transaction_options(CLI::App& command, RunOptions& options) {
+  command
+      .add_option_function<std::vector<std::pair<std::string, int>>>(
+          "--weight",
+          [&options](const auto& weights) { options.weights = {weights.begin(), weights.end()}; },
+          "CLASS=N: change one weight of the mix")
       ->delimiter('=')
       ->default_str("");
   CLI::Option* share = command
@@ -255,6 +255,13 @@ void add_demo_command(CLI::App& application, const std::shared_ptr<BenchArgument
 }
 
 }  // namespace
+
+void add_run_options(CLI::App& command, RunOptions& options) {
+  add_load_shape_options(command, options);
+  add_transaction_options(command, options);
+  add_services_options(command, options);
+}
+
 }  // namespace quorate::bench
 
 void quorate::add_bench_commands(CLI::App& application) {
@@ -267,9 +274,7 @@ void quorate::add_bench_commands(CLI::App& application) {
   set_action(load, [arguments] { return bench::execute_load(*arguments); });
 
   CLI::App& run = add_target_command(command, "run", "Run transactions", *arguments);
-  bench::add_load_shape_options(run, arguments->run);
-  add_transaction_options(run, *arguments);
-  bench::add_services_options(run, arguments->run);
+  bench::add_run_options(run, arguments->run);
   set_action(run, [arguments] { return bench::execute_run(*arguments); });
 
   CLI::App& check = add_target_command(command, "check", "Check every invariant", *arguments);

@@ -43,6 +43,29 @@ Result<void> enqueue_statement(client::Connection& connection, const PlannedStat
   return connection.enqueue_execute(statement.name, parameters);
 }
 
+class ConnectionSession final : public ProcedureSession {
+ public:
+  ConnectionSession(client::Connection& connection, client::StatementNaming naming,
+                    const RunOptions& options, FiberWaiter& waiter)
+      : ProcedureSession(options), connection_(connection), naming_(naming), waiter_(waiter) {}
+
+ private:
+  Result<client::StatementResult> send_query(const std::string& sql) override {
+    return connection_.execute_statement(sql);
+  }
+  Result<client::StatementResult> send_statement(const char* sql,
+                                                 std::span<const char* const> parameters) override {
+    return connection_.execute_with_parameters(sql, parameters, naming_);
+  }
+  void sleep_for(std::chrono::microseconds duration) override {
+    waiter_.sleep_until(Clock::now() + duration);
+  }
+
+  client::Connection& connection_;
+  client::StatementNaming naming_;
+  FiberWaiter& waiter_;
+};
+
 }  // namespace
 
 LoadClient::LoadClient(RunContext& context, const PlannedClient& client, FiberWaiter& waiter)
@@ -219,7 +242,7 @@ Result<Completion> LoadClient::execute_block(const PlannedClass& transaction,
 
 Result<Completion> LoadClient::execute_procedure(const Procedure& procedure,
                                                  const Variables& variables) {
-  ProcedureSession session(*connection_, statement_naming_, context_.plan.options, waiter_);
+  ConnectionSession session(*connection_, statement_naming_, context_.plan.options, waiter_);
   return procedure(session, variables);
 }
 

@@ -17,19 +17,17 @@ Result<client::Rows> require_row_count(client::StatementResult result,
 void ProcedureSession::pause_for_application() {
   const std::chrono::duration<double, std::milli> pause(options_.application_pause_ms);
   if (pause.count() <= 0) return;
-  waiter_.sleep_until(Clock::now() + std::chrono::duration_cast<Clock::duration>(pause));
+  sleep_for(std::chrono::duration_cast<std::chrono::microseconds>(pause));
 }
 
 Result<client::Rows> ProcedureSession::execute_on_rows(const std::string& sql,
                                                        std::int64_t expected_row_count) {
-  return require_row_count(TRY(connection_.execute_statement(sql)), expected_row_count, sql);
+  return require_row_count(TRY(send_query(sql)), expected_row_count, sql);
 }
 
 Result<std::string> ProcedureSession::execute_with_text_parameters(
     const char* sql, std::span<const char* const> parameters) {
-  client::StatementResult result =
-      TRY(connection_.execute_with_parameters(sql, parameters, naming_));
-  client::Rows rows = TRY(require_row_count(std::move(result), 1, sql));
+  client::Rows rows = TRY(require_row_count(TRY(send_statement(sql, parameters)), 1, sql));
   return rows.empty() ? std::string() : std::move(rows[0][0]);
 }
 

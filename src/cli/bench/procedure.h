@@ -7,7 +7,6 @@
 #include <functional>
 #include <string>
 
-#include "cli/bench/fiber_thread.h"
 #include "cli/bench/run_options.h"
 #include "cli/bench/variables.h"
 #include "cli/client/connection.h"
@@ -17,9 +16,8 @@ namespace quorate::bench {
 // Sends each statement in its own round trip. A format string becomes a simple query.
 class ProcedureSession {
  public:
-  ProcedureSession(client::Connection& connection, client::StatementNaming naming,
-                   const RunOptions& options, FiberWaiter& waiter)
-      : connection_(connection), naming_(naming), options_(options), waiter_(waiter) {}
+  explicit ProcedureSession(const RunOptions& options) : options_(options) {}
+  virtual ~ProcedureSession() = default;
 
   [[nodiscard]] const RunOptions& get_options() const { return options_; }
 
@@ -28,7 +26,7 @@ class ProcedureSession {
 
   template <typename... Arguments>
   Result<client::Rows> query_rows(fmt::format_string<Arguments...> sql, Arguments&&... arguments) {
-    return connection_.execute(fmt::format(sql, std::forward<Arguments>(arguments)...));
+    return TRY(send_query(fmt::format(sql, std::forward<Arguments>(arguments)...))).rows;
   }
 
   // Fails unless the statement returns or changes exactly one row. Returns that row, if any.
@@ -54,13 +52,16 @@ class ProcedureSession {
   }
 
  private:
+  // In both, sql is one statement.
+  virtual Result<client::StatementResult> send_query(const std::string& sql) = 0;
+  virtual Result<client::StatementResult> send_statement(
+      const char* sql, std::span<const char* const> parameters) = 0;
+  virtual void sleep_for(std::chrono::microseconds duration) = 0;
+
   Result<std::string> execute_with_text_parameters(const char* sql,
                                                    std::span<const char* const> parameters);
 
-  client::Connection& connection_;
-  client::StatementNaming naming_;
   const RunOptions& options_;
-  FiberWaiter& waiter_;
 };
 
 Result<std::int64_t> parse_integer(const std::string& text);

@@ -5,32 +5,20 @@
 #include "sql/catalog/catalog_store.h"
 #include "tests/simulation/random_cluster.h"
 #include "tests/simulation/sql/sql_programs.h"
+#include "tests/simulation/sql/sql_writer.h"
 #include "tests/simulation/transaction_limits.h"
 #include "tests/simulation/workload/dropped_tree_checker.h"
 #include "tests/simulation/workload/version_order.h"
-#include "tests/support/memory_temporary_storage.h"
 
 namespace quorate::simulation {
 namespace {
 
-constexpr std::size_t kSessionStackBytes = std::size_t{1} << 20U;
 constexpr Duration kConnectInterval = 10ms;
 // With a small cache, a scan fetches every page, and a rewrite waits for a checkpoint per spill.
 constexpr Duration kPhaseTimeout = 300s;
 // Long enough for the writers to record the aborts that the faults delayed.
 constexpr Duration kSettlingDuration = 2s;
 constexpr std::size_t kMinCacheBytes = 16 * kPageBytes;
-
-// The SQL layer of one writer process.
-struct SqlWriter {
-  explicit SqlWriter(WriterProcess& process)
-      : database(process.loop, process.engine, &temporary_storage),
-        sessions(process.loop, kSessionStackBytes) {}
-
-  MemoryTemporaryStorage temporary_storage;
-  Database database;
-  FiberGroup sessions;
-};
 
 class SqlRun {
  public:
@@ -88,10 +76,7 @@ class SqlRun {
   };
 
   void start_session(Client& client, WriterProcess& process, Script script) {
-    if (process.sql_layer == nullptr) {
-      process.sql_layer = std::make_shared<SqlWriter>(process);
-    }
-    SqlWriter& writer = *std::static_pointer_cast<SqlWriter>(process.sql_layer);
+    SqlWriter& writer = get_sql_writer(process);
     writer.sessions.spawn([&, result = client.result, script = std::move(script)] {
       SessionOptions options = {.user_name = "quorate", .rows_per_scan_step = rows_per_scan_step_};
       // Every other client freezes tables instead of locking them.
