@@ -1,6 +1,6 @@
-/* A proposal that the writer does not implement: a transaction that loses on one page commits its
- * records on the pages that it won as empty versions, so its successors there keep their votes.
- * journal/decisions/emptied-records.md has the rules.
+/* W16: when a transaction loses on one page, no-op attempts replace its records on the others, so
+ * that its successors there keep their votes. An *emptied* record below is such a no-op attempt.
+ * journal/decisions/emptied-records.md explains the rules.
  *
  * The pages have contents here. One leaf holds at most two of three keys, and a split moves the
  * last key to a new page. Each attempt has one record on these pages, with any operation. It also
@@ -11,7 +11,7 @@
 #include "include/common.pml"
 
 mtype = {
-  EMPTY_QUORUM, EMPTY_KEEPS_VOTE, EMPTY_W4, NOTICE, CHAIN, ORDER, KEY, ERASED_KEY, SPACE, NEW_PAGE,
+  EMPTY_QUORUM, EMPTY_VOTES_AGAIN, EMPTY_W4, CHAIN, ORDER, KEY, ERASED_KEY, SPACE, NEW_PAGE,
   MOVED_KEY, MOVED_ERASURE, W9_PAGE
 };
 
@@ -60,7 +60,7 @@ typedef Attempt {
   bit has_quorum;
   bit is_aborted;            /* The record is emptied, unless it is dropped. */
   unsigned read_value : 3;   /* Of `key`. A split copies it to the new page. */
-  byte sources;              /* The attempts that it depends on. */
+  byte sources;              /* The author of its page, and speculations. */
   byte entry_dependencies
 };
 
@@ -139,8 +139,6 @@ inline find_leaf(searched_key, attempts, unemptied) {
 
 /* The result of the committed transactions, in the order of their commits. */
 byte expected_value[KEY_COUNT] = { INITIAL, ABSENT, INITIAL };
-/* The emptied records whose held redo a replica has applied. */
-byte misapplied;
 
 hidden byte one_commit_per_version, reads_are_current, redo_applies, pages_match_commits, checked_key;
 
@@ -149,9 +147,7 @@ inline choose_entry() {
   REQUIRE(one_commit_per_version, attempt[id].operation == READ || attempt[id].base == version);
   attempt[id].status = CHOSEN;
   if
-  :: attempt[id].is_aborted ->
-     /* A replica that loses the notice reads the entry, which has no redo for the record. */
-     misapplied = misapplied | (REMOVED(NOTICE) << id)
+  :: attempt[id].is_aborted
   :: else ->
      REQUIRE(reads_are_current, attempt[id].operation == SPLIT ||
                                 attempt[id].read_value == expected_value[attempt[id].key]);
@@ -170,7 +166,7 @@ inline choose_entry() {
      fi
   fi;
   for (checked_key : 0 .. KEY_COUNT - 1) {
-    find_leaf(checked_key, (chosen | BIT(id)), misapplied);
+    find_leaf(checked_key, (chosen | BIT(id)), 0);
     REQUIRE(redo_applies, is_valid);
     REQUIRE(pages_match_commits, value[checked_key] == expected_value[checked_key])
   }
@@ -178,31 +174,13 @@ inline choose_entry() {
 
 /* ---- Writers ---- */
 
-hidden byte pending, most_entries;
-
-#define CHANGES_KEY(other, id)                                                               \
-  (attempt[other].key == attempt[id].key && attempt[other].operation != READ &&              \
-   attempt[other].operation != SPLIT &&                                                      \
-   (attempt[id].operation == SPLIT ->                                                        \
-      (attempt[other].operation == ERASE -> !REMOVED(MOVED_ERASURE) : !REMOVED(MOVED_KEY)) : \
-      (attempt[other].operation == ERASE -> !REMOVED(ERASED_KEY) : !REMOVED(KEY))))
+hidden byte pending;
 
 inline find_sources() {
-  /* The page is fullest if every undecided insertion commits, and nothing that frees space. */
-  build_page(attempt[id].page, applied[WRITER_OF(id)], 0);
-  most_entries = ENTRY_COUNT + 1;
-  pending = undecided | (WRITER_OF(id) == 1 -> speculated : 0);
-  for (other : 0 .. ATTEMPT_COUNT - 1) {
-    pending = pending & ~((HAS(undecided, other) && attempt[other].is_aborted) << other);
-    most_entries = most_entries + (HAS(pending, other) && attempt[other].operation == INSERT)
-  }
+  attempt[id].sources = (WRITER_OF(id) == 1 -> speculated : 0);
   for (other : 0 .. ATTEMPT_COUNT - 1) {
     if
-    :: HAS(pending, other) &&
-       (HAS(speculated, other) && WRITER_OF(id) == 1 || CHANGES_KEY(other, id) ||
-        attempt[id].page == PAGE_SPLIT_OFF_BY(other) && !REMOVED(NEW_PAGE) ||
-        attempt[id].operation == INSERT && most_entries > CAPACITY &&
-            attempt[other].operation >= ERASE && !REMOVED(SPACE)) ->
+    :: HAS(undecided, other) && attempt[id].page == PAGE_SPLIT_OFF_BY(other) && !REMOVED(NEW_PAGE) ->
        attempt[id].sources = attempt[id].sources | BIT(other)
     :: else
     fi
@@ -239,7 +217,7 @@ inline collect_votes() {
        if
        :: attempt[other].status == CHOSEN -> is_accepted = is_accepted && attempt[other].operation == READ
        :: attempt[other].status != CHOSEN && attempt[other].has_quorum &&
-          !(attempt[other].is_aborted && REMOVED(EMPTY_KEEPS_VOTE)) ->
+          !(attempt[other].is_aborted && REMOVED(EMPTY_VOTES_AGAIN)) ->
           is_accepted = is_accepted &&
               ((attempt[other].operation == READ) == (attempt[id].operation == READ) ->
                    attempt[id].operation == READ : WRITER_OF(other) == WRITER_OF(id))
@@ -274,22 +252,47 @@ inline lose_page(owner, page_id, first_id) {
   }
 }
 
-/* Sources have lower ids, so one pass is enough. A writer knows only its own aborts. The first
+/* The abort notice releases the votes, and the no-op attempt starts without any. */
+inline empty_record(emptied) {
+  attempt[emptied].is_aborted = true;
+  attempt[emptied].has_quorum = attempt[emptied].has_quorum && REMOVED(EMPTY_VOTES_AGAIN)
+}
+
+#define COMPARES_KEY(id)                                                                   \
+  (attempt[id].operation == SPLIT ->                                                       \
+     (attempt[id].read_value == ABSENT -> !REMOVED(MOVED_ERASURE) : !REMOVED(MOVED_KEY)) : \
+     (attempt[id].read_value == ABSENT -> !REMOVED(ERASED_KEY) : !REMOVED(KEY)))
+
+/* Predecessors have lower ids, so one pass is enough. A writer knows only its own aborts. The first
  * version of a new page is never emptied, so the records after it are dropped. */
+hidden byte successor, owner_id;
 inline abort_dependents() {
   aborted = 0;
-  for (other : 0 .. ATTEMPT_COUNT - 1) {
-    aborted = (other == CHAIN_LENGTH -> 0 : aborted);
+  for (successor : 0 .. ATTEMPT_COUNT - 1) {
+    aborted = (successor == CHAIN_LENGTH -> 0 : aborted);
     if
-    :: attempt[other].status == VOTING && (attempt[other].is_aborted || (attempt[other].sources & aborted) != 0) ->
-       attempt[other].is_aborted = true;
+    :: aborted != 0 && attempt[successor].status == VOTING && !attempt[successor].is_aborted ->
+       owner_id = WRITER_OF(successor);
+       classify_attempts(owner_id);
+       pending = (owner_id == 1 -> speculated : 0);
+       build_page(attempt[successor].page,
+                  (applied[owner_id] | pending | undecided & (BIT(successor) - 1)), pending);
        if
-       :: attempt[other].operation == READ || HAS(aborted << 1, attempt[other].page) -> drop_record(other)
+       :: (attempt[successor].sources & aborted) != 0 ||
+          value[attempt[successor].key] != attempt[successor].read_value && COMPARES_KEY(successor) ||
+          attempt[successor].operation == INSERT && ENTRY_COUNT == CAPACITY && !REMOVED(SPACE) ->
+          empty_record(successor)
        :: else
        fi
     :: else
     fi;
-    aborted = aborted | (attempt[other].is_aborted << other)
+    if
+    :: attempt[successor].status == VOTING && attempt[successor].is_aborted &&
+       (attempt[successor].operation == READ || HAS(aborted << 1, attempt[successor].page)) ->
+       drop_record(successor)
+    :: else
+    fi;
+    aborted = aborted | (attempt[successor].is_aborted << successor)
   }
 }
 
@@ -358,7 +361,7 @@ active proctype CommitProcess() {
           skip;
           d_step { execute(); skip }
        :: d_step { attempt[id].status == VOTING && !attempt[id].has_quorum -> collect_votes() }
-       :: d_step { attempt[id].status == VOTING -> attempt[id].is_aborted = true }
+       :: d_step { attempt[id].status == VOTING && !attempt[id].is_aborted -> empty_record(id) }
        :: d_step {
             attempt[id].status == VOTING ->
             if :: REMOVED(CHAIN) -> drop_record(id) :: else -> lose_page(WRITER_OF(id), attempt[id].page, id) fi;

@@ -109,6 +109,29 @@ class RedoScan {
     }
   }
 
+  void apply_operation(const InsertKey& operation) {
+    if (outcome_ == Outcome::kPresent && operation.key < key_) ++index_;
+  }
+
+  void apply_operation(const EraseKey& operation) {
+    if (outcome_ != Outcome::kPresent) return;
+    if (operation.key == key_) outcome_ = Outcome::kWritten;
+    if (operation.key < key_) --index_;
+  }
+
+  void apply_operation(const PatchKey& operation) {
+    if (operation.key != key_) return;
+    apply_operation(
+        PatchValue{static_cast<std::uint16_t>(index_), operation.offset, operation.bytes});
+  }
+
+  void apply_operation(const TruncateAtKey& operation) {
+    if (key_ < operation.high_key) return;
+    apply_operation(TruncatePage{.entry_count = 0, .right_sibling = operation.right_sibling});
+  }
+
+  void apply_operation(const NoOperation& /*operation*/) {}
+
   Decoder decoder_;
   std::string_view key_;
   Outcome outcome_;

@@ -59,6 +59,40 @@ bool apply_operation(Page& page, const CompressedRedo& operation) {
          apply_redo(page, redo);
 }
 
+std::uint16_t find_index(const Page& page, std::string_view key) {
+  return static_cast<std::uint16_t>(page.find_lower_bound(key));
+}
+
+bool has_key_at(const Page& page, std::size_t index, std::string_view key) {
+  return index < page.get_entry_count() && page.get_key(index) == key;
+}
+
+bool apply_operation(Page& page, const InsertKey& operation) {
+  const std::uint16_t index = find_index(page, operation.key);
+  return !has_key_at(page, index, operation.key) &&
+         apply_operation(page, InsertEntry{index, operation.key, operation.value});
+}
+
+bool apply_operation(Page& page, const EraseKey& operation) {
+  const std::uint16_t index = find_index(page, operation.key);
+  return has_key_at(page, index, operation.key) && apply_operation(page, EraseEntry{index});
+}
+
+bool apply_operation(Page& page, const PatchKey& operation) {
+  const std::uint16_t index = find_index(page, operation.key);
+  return has_key_at(page, index, operation.key) &&
+         apply_operation(page, PatchValue{index, operation.offset, operation.bytes});
+}
+
+bool apply_operation(Page& page, const TruncateAtKey& operation) {
+  return apply_operation(page, TruncatePage{find_index(page, operation.high_key),
+                                            operation.right_sibling, operation.high_key});
+}
+
+bool apply_operation(Page& /*page*/, const NoOperation& /*operation*/) {
+  return true;
+}
+
 }  // namespace
 
 Result<void> apply_redo(Page& page, std::string_view redo) {

@@ -48,9 +48,36 @@ struct CompressedRedo {
   std::string_view block;
 };
 
+// The next four address entries by key. See keyed_redo.h.
+
+struct InsertKey {
+  std::string_view key;
+  std::string_view value;
+};
+
+struct EraseKey {
+  std::string_view key;
+};
+
+struct PatchKey {
+  std::string_view key;
+  std::uint16_t offset = 0;
+  std::string_view bytes;
+};
+
+// Keeps the entries below high_key.
+struct TruncateAtKey {
+  PageId right_sibling = PageId::kNone;
+  std::string_view high_key;
+};
+
+// The redo of a version that stands for an aborted one. Unlike empty redo, it locks no entry.
+struct NoOperation {};
+
 // Redo is a sequence of encoded operations. The order of the alternatives is part of the format.
 using PageOperation =
-    std::variant<FormatPage, InsertEntry, EraseEntry, PatchValue, TruncatePage, CompressedRedo>;
+    std::variant<FormatPage, InsertEntry, EraseEntry, PatchValue, TruncatePage, CompressedRedo,
+                 InsertKey, EraseKey, PatchKey, TruncateAtKey, NoOperation>;
 
 // The one function by which writers and replicas change pages. Fails with kDataCorrupted, leaving
 // the page partly changed, if redo is malformed or does not fit the page.
@@ -65,7 +92,7 @@ std::string encode_page_image(const Page& page);
 // Replaces redo by an equivalent CompressedRedo, unless that would save little.
 void compress_redo(std::string& redo);
 
-// Returns whether valid, uncompressed redo changes, erases or locks an entry.
+// Returns whether valid, uncompressed, positional redo changes, erases or locks an entry.
 [[nodiscard]] bool uses_entries(std::string_view redo);
 
 // Marks redo that does not name each entry that its transaction wrote or locked. The mark is an

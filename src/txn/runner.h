@@ -182,8 +182,8 @@ class Runner final : public TransactionRunner {
 
   // Fails unless the submitted attempt is then committed or aborted.
   Result<void> wait_for_commit(const Attempt& attempt);
-  // Returns whether every attempt committed (W6).
-  Result<bool> wait_for_predecessors(std::span<const AttemptRef> predecessors);
+  // Returns whether every version committed as it was read (W6).
+  Result<bool> wait_for_predecessors(std::span<const Predecessor> predecessors);
   Result<void> wait_for_schema_change(const Attempt& attempt);
   void record_conflict(const Outcome& outcome);
   [[nodiscard]] bool can_follow_winner(const RetryState& retry_state, const Outcome& outcome) const;

@@ -51,7 +51,9 @@ Result<Runner::Outcome> Runner::submit(PreparedAttempt& prepared, RetryState& re
   using enum Outcome::Kind;
   WriteSet& write_set = *prepared.attempt;
   auto ticket = std::move(retry_state.ticket);
-  const auto predecessors = write_set.predecessors;
+  // Only an attempt without writes can commit ahead of a predecessor.
+  const Predecessors predecessors =
+      write_set.has_writes() ? Predecessors() : write_set.predecessors;
   if (write_set.is_empty()) {
     ticket.reset();
     if (TRY(wait_for_predecessors(predecessors))) return Outcome{.kind = kCommitted};
@@ -85,7 +87,8 @@ Result<Runner::Outcome> Runner::submit(PreparedAttempt& prepared, RetryState& re
   const auto is_finished = [&] {
     // It is about to be destroyed.
     attempt->prefetch();
-    return is_visible(attempt) && std::ranges::all_of(predecessors, is_visible) &&
+    return is_visible(attempt) &&
+           std::ranges::all_of(predecessors, is_visible, &Predecessor::attempt) &&
            attempt->altered_trees.empty() && prepared.splits.empty();
   };
   if (attempt->has_result() || !fiber_.wait_and_unlock_if(attempt->get_waiters(), is_finished)) {
@@ -93,10 +96,6 @@ Result<Runner::Outcome> Runner::submit(PreparedAttempt& prepared, RetryState& re
     if (attempt->is_aborted()) {
       return Outcome{.kind = kAborted, .write_set = attempt, .reason = attempt->get_abort_reason()};
     }
-    // Only an attempt without writes can commit ahead of a predecessor, so a failure is truthful.
-    CHECK(
-        attempt->get_log_index() == 0 || std::ranges::all_of(predecessors, &Attempt::is_committed),
-        "the entry of attempt {} was applied before a predecessor", attempt->get_sequence());
     if (!TRY(wait_for_predecessors(predecessors))) {
       return Outcome{.kind = kAborted,
                      .write_set = attempt,
@@ -126,12 +125,12 @@ Result<void> Runner::wait_for_commit(const Attempt& attempt) {
   return make_unknown_outcome_error("its log entry did not reach a quorum in time");
 }
 
-Result<bool> Runner::wait_for_predecessors(std::span<const AttemptRef> predecessors) {
-  for (const AttemptRef& predecessor : predecessors) {
-    fiber_.wait_with_shutdown_timeout(predecessor->get_waiters(),
-                                      [&] { return predecessor->has_result(); });
-    if (predecessor->is_aborted()) return false;
-    if (!predecessor->is_committed()) {
+Result<bool> Runner::wait_for_predecessors(std::span<const Predecessor> predecessors) {
+  for (const Predecessor& predecessor : predecessors) {
+    const Attempt& attempt = *predecessor.attempt;
+    fiber_.wait_with_shutdown_timeout(attempt.get_waiters(), [&] { return attempt.has_result(); });
+    if (predecessor.is_stale()) return false;
+    if (!attempt.is_committed()) {
       return make_error(ErrorCode::kUnavailable, "this writer's log has no quorum");
     }
   }

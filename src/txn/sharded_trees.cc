@@ -109,6 +109,7 @@ Result<bool> has_snapshot_entry(Transaction& transaction, TreeId tree,
   return read_snapshot(transaction, [&](ReadView& view) -> Result<bool> {
     const ReadView::PointRead point_read(
         view, transaction.get_write_count() ? std::optional(stored_key) : std::nullopt);
+    const ReadView::KeyUse key_use(view, tree, stored_key);
     return TRY(find_position(view, tree, stored_key)).has_key(stored_key);
   });
 }

@@ -60,6 +60,9 @@ class Attempt : public WriteSet {
   // Notified when has_result becomes true.
   [[nodiscard]] WaitList& get_waiters() const { return waiters_; }
 
+  // Counts how often its page images have been rebuilt without an aborted change (W16).
+  [[nodiscard]] std::uint32_t get_revision() const { return revision_; }
+
   // Zero unless it has been appended.
   [[nodiscard]] LogIndex get_log_index() const { return log_index_; }
 
@@ -78,6 +81,13 @@ class Attempt : public WriteSet {
   }
 
   void set_sequence(AttemptSequence sequence) { sequence_ = sequence; }
+
+  // Call after the images have been replaced. A read gets the image and the revision under the
+  // page's latch, so it never gets an old image with the new revision.
+  void increment_revision() {
+    CHECK(is_voting());
+    ++revision_;
+  }
 
   void set_appended(LogIndex log_index) {
     CHECK(is_voting());
@@ -115,9 +125,9 @@ class Attempt : public WriteSet {
   static constexpr std::size_t kPrefetchedRedoBytes = 512;
 
   void check_predecessors_have_won() const {
-    for (const AttemptRef& predecessor : predecessors) {
-      CHECK(!predecessor->is_voting() && !predecessor->is_aborted(),
-            "W3: attempt {} passes its predecessor {}", sequence_, predecessor->sequence_);
+    for (const Predecessor& predecessor : predecessors) {
+      CHECK(!predecessor.is_voting() && !predecessor.is_stale(),
+            "W3: attempt {} passes its predecessor {}", sequence_, predecessor.attempt->sequence_);
     }
   }
 
@@ -132,6 +142,7 @@ class Attempt : public WriteSet {
   // Atomic, so that a client learns of its commit without the writer's lock.
   std::atomic<AttemptState> state_ = AttemptState::kVoting;
   bool has_timed_out_ = false;
+  std::atomic<std::uint32_t> revision_ = 0;
   AbortReason abort_reason_;
   LogIndex log_index_ = 0;
   mutable WaitList waiters_;

@@ -39,6 +39,7 @@ AttemptRef CommitPipeline::try_submit(MutableAttemptRef attempt) {
     attempt->set_aborted(*reason);
   } else {
     CHECK(has_epoch_);
+    attempt->address_chained_redo_by_key();
     votes_.submit(attempt);
   }
   return attempt;
@@ -48,7 +49,7 @@ std::optional<AbortReason> CommitPipeline::validate_write_set(const WriteSet& wr
   if (write_set.start.recovery_count != recovery_count_) {
     return AbortReason{.cause = AbortCause::kWriterRecovered};
   }
-  if (std::ranges::any_of(write_set.predecessors, &Attempt::is_aborted)) {
+  if (std::ranges::any_of(write_set.predecessors, &Predecessor::is_stale)) {
     return AbortReason{.cause = AbortCause::kPredecessorAborted};
   }
   for (const PageAccess& access : write_set.pages) {
@@ -66,7 +67,8 @@ std::optional<AbortReason> CommitPipeline::validate_write_set(const WriteSet& wr
     if (const auto* const write = undecided_.find_newest_write(access.page)) {
       if (write->page->base_version + 1 == access.base_version) {
         CHECK(!write->attempt->is_voting() ||
-                  std::ranges::count(write_set.predecessors, write->attempt) > 0,
+                  std::ranges::count(write_set.predecessors, write->attempt,
+                                     &Predecessor::attempt) > 0,
               "W3: page {:x} builds on an attempt that is no predecessor",
               static_cast<std::uint64_t>(access.page));
         continue;
@@ -242,7 +244,7 @@ void CommitPipeline::apply_own_attempts(EntryId origin,
           index, std::min(kPrefetchedAttemptCount, attempts.size() - index)));
     }
     const MutableAttemptRef& attempt = attempts[index];
-    PROBE("commit.committed_attempt");
+    if (!attempt->is_no_op) PROBE("commit.committed_attempt");
     for (PageAccess& access : attempt->pages) {
       if (access.kind != RecordKind::kWrite) continue;
       access.base_image.reset();

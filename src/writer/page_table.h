@@ -20,6 +20,14 @@ struct UndecidedAccess {
   // Copied from page and attempt, which another core has probably written.
   bool is_write = false;
   bool is_hidden = false;
+
+  // Requires is_write. For tree, see Predecessor.
+  [[nodiscard]] Predecessor make_predecessor(TreeId tree) const {
+    return {.attempt = attempt,
+            .write = page,
+            .tree = tree == page->tree ? tree : PageId::kNone,
+            .revision = attempt->get_revision()};
+  }
 };
 
 using UndecidedAccesses = absl::InlinedVector<UndecidedAccess, 1>;

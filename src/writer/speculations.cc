@@ -70,8 +70,8 @@ bool Speculations::take_has_ended() {
 }
 
 bool Speculations::has_stale_read(const Attempt& attempt) {
-  const auto is_dependent = [&](const AttemptRef& other) {
-    return dependents_.contains(other.get());
+  const auto is_dependent = [&](const Predecessor& predecessor) {
+    return dependents_.contains(predecessor.attempt.get());
   };
   if (std::ranges::none_of(attempt.predecessors, is_dependent)) return false;
   dependents_.insert(&attempt);

@@ -56,6 +56,23 @@ void UndecidedPages::remove_applied(const Attempt& attempt) {
   }
 }
 
+void UndecidedPages::replace_write(const PageAccess& old_write, const AttemptRef& attempt) {
+  ++removal_count_;
+  const auto shard = pages_.latch_shard(old_write.page);
+  UndecidedAccesses& accesses = *shard->find(old_write.page)->undecided_accesses;
+  auto* const access = std::ranges::find(accesses, &old_write, &Access::page);
+  CHECK(access != accesses.end());
+  access->attempt = attempt;
+  access->page = &attempt->pages.front();
+}
+
+void UndecidedPages::replace_images(PageAccess& write, PageRef base_image, PageRef image) {
+  ++removal_count_;
+  const auto shard = pages_.latch_shard(write.page);
+  write.base_image = std::move(base_image);
+  write.image = std::move(image);
+}
+
 void UndecidedPages::clear() {
   ++change_count_;
   ++removal_count_;

@@ -33,10 +33,15 @@ class UndecidedPages {
   void remove_applied(const Attempt& attempt);
   void clear();
 
+  // Puts the only write of attempt at the position of old_write in its page's chain.
+  void replace_write(const PageAccess& old_write, const AttemptRef& attempt);
+  // Changes a write that other threads may be reading.
+  void replace_images(PageAccess& write, PageRef base_image, PageRef image);
+
   // Changes whenever an attempt is added or removed.
   [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
 
-  // Changes before any write is removed, except by remove_applied. Thread-safe.
+  // Changes before any write is replaced or removed, except by remove_applied. Thread-safe.
   [[nodiscard]] std::uint64_t get_removal_count() const { return removal_count_; }
 
  private:

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "writer/chain_repair.h"
 #include "writer/routing.h"
 
 namespace quorate {
@@ -13,11 +14,6 @@ constexpr std::uint64_t kTimeoutTicks = 50;
 // Added while the storage nodes answer other requests, because then they are probably only busy.
 constexpr std::uint64_t kBusyTimeoutTicks = 150;
 constexpr std::size_t kMaxRequestBytes = std::size_t{4} << 20U;
-
-bool has_writes(const Attempt& attempt) {
-  return std::ranges::count(attempt.pages, RecordKind::kWrite, &PageAccess::kind) > 0 ||
-         !attempt.altered_trees.empty();
-}
 
 }  // namespace
 
@@ -59,8 +55,14 @@ void VoteRound::assign_replica_sets(VoteTracker& tracker) const {
 }
 
 void VoteRound::submit(const MutableAttemptRef& attempt) {
+  undecided_.add(attempt);
+  add_tracker(attempt);
+}
+
+void VoteRound::add_tracker(const MutableAttemptRef& attempt) {
   CHECK(attempt->get_sequence() == get_next_sequence());
   VoteTracker& tracker = trackers_.emplace_back();
+  log_order_.push_back(&tracker);
   tracker.attempt = attempt;
   tracker.is_urgent = attempt->is_urgent;
   tracker.submit_time = context_.get_time();
@@ -70,13 +72,12 @@ void VoteRound::submit(const MutableAttemptRef& attempt) {
   for (const PageAccess& access : attempt->pages) {
     if (access.kind != RecordKind::kWrite) continue;
     // Readers before the previous write are ordered through that write, which is a predecessor.
-    const auto earlier = undecided_.find_accesses(access.page);
-    for (auto other = earlier.rbegin();
-         other != earlier.rend() && other->page->kind == RecordKind::kRead; ++other) {
+    const auto accesses = std::views::reverse(undecided_.find_accesses(access.page));
+    for (auto other = std::next(std::ranges::find(accesses, &access, &UndecidedAccess::page));
+         other != accesses.end() && !other->is_write; ++other) {
       tracker.earlier_readers.push_back(other->attempt);
     }
   }
-  undecided_.add(attempt);
   tracker.has_quorum = tracker.replica_sets.empty();
   if (tracker.has_quorum) observer_.handle_vote_change(false);
   flush_.request(attempt->is_urgent);
@@ -256,26 +257,51 @@ void VoteRound::abort_marked() {
 }
 
 void VoteRound::abort_if(absl::FunctionRef<std::optional<AbortReason>(const Attempt&)> get_reason) {
-  bool has_aborted = false;
-  for (VoteTracker& tracker : trackers_) {
-    if (!tracker.attempt) continue;
-    const Attempt& attempt = *tracker.attempt;
+  ChainRepair repair(undecided_);
+  std::vector<MutableAttemptRef> aborted;
+  const std::vector<VoteTracker*> old_order = log_order_;
+  log_order_.clear();
+  for (VoteTracker* const next : old_order) {
+    VoteTracker& tracker = *next;
+    Attempt& attempt = *tracker.attempt;
     if (!tracker.abort_reason) tracker.abort_reason = get_reason(attempt);
-    if (!tracker.abort_reason && std::ranges::any_of(attempt.predecessors, &Attempt::is_aborted)) {
+    if (!tracker.abort_reason &&
+        std::ranges::any_of(attempt.predecessors, &Predecessor::is_stale) &&
+        !try_keep_successor(attempt, repair)) {
       PROBE("commit.cascading_abort");
       tracker.abort_reason = {.cause = AbortCause::kPredecessorAborted};
     }
-    if (!tracker.abort_reason) continue;
+    if (!tracker.abort_reason) {
+      log_order_.push_back(&tracker);
+      continue;
+    }
     PROBE("commit.aborted_attempt");
     if (!tracker.has_quorum && tracker.acceptances.count() >= 2 &&
         tracker.rejections.count() >= 2) {
       PROBE("commit.split_vote");
     }
-    release_votes(tracker)->set_aborted(*tracker.abort_reason);
-    has_aborted = true;
+    repair.record_abort(tracker.attempt, *tracker.abort_reason);
+    aborted.emplace_back(release_votes(tracker))->set_aborted(*tracker.abort_reason);
+  }
+  for (const MutableAttemptRef& attempt : aborted) {
+    undecided_.remove(*attempt);
   }
   drop_finished_trackers();
-  if (has_aborted) observer_.handle_vote_change(true);
+  if (!aborted.empty()) observer_.handle_vote_change(true);
+}
+
+bool VoteRound::try_keep_successor(Attempt& attempt, ChainRepair& repair) {
+  // A restarted replica would not vote on the no-op attempts until this one is decided (V6).
+  if (attempt.get_sequence() < fence_) return false;
+  const auto no_ops = repair.try_keep_successor(attempt);
+  if (!no_ops) return false;
+  PROBE("commit.kept_successor");
+  for (const MutableAttemptRef& no_op : *no_ops) {
+    PROBE("commit.no_op_attempt");
+    no_op->set_sequence(get_next_sequence());
+    add_tracker(no_op);
+  }
+  return true;
 }
 
 MutableAttemptRef VoteRound::release_votes(VoteTracker& tracker) {
@@ -284,7 +310,6 @@ MutableAttemptRef VoteRound::release_votes(VoteTracker& tracker) {
     outboxes_[index].aborts.push_back(attempt->get_sequence());
   }
   flush_.request(/*is_urgent=*/true);
-  undecided_.remove(*attempt);
   return attempt;
 }
 
@@ -292,14 +317,16 @@ std::vector<MutableAttemptRef> VoteRound::take_accepted_attempts(LogIndex log_in
                                                                  std::size_t byte_limit) {
   std::vector<MutableAttemptRef> accepted;
   std::size_t bytes = 0;
-  for (VoteTracker& tracker : trackers_) {
+  for (VoteTracker* const next : log_order_) {
+    VoteTracker& tracker = *next;
     if (bytes >= byte_limit) break;
-    if (!tracker.attempt || !tracker.has_quorum ||
-        std::ranges::any_of(tracker.attempt->predecessors, &Attempt::is_voting) ||
+    if (!tracker.has_quorum ||
+        std::ranges::any_of(tracker.attempt->predecessors, &Predecessor::is_voting) ||
         std::ranges::any_of(tracker.earlier_readers, &Attempt::is_voting)) {
       continue;
     }
-    if (!has_writes(*tracker.attempt)) {
+    if (!tracker.attempt->has_writes()) {
+      undecided_.remove(*tracker.attempt);
       release_votes(tracker)->set_committed();
       continue;
     }
@@ -313,6 +340,7 @@ std::vector<MutableAttemptRef> VoteRound::take_accepted_attempts(LogIndex log_in
 }
 
 void VoteRound::drop_finished_trackers() {
+  std::erase_if(log_order_, [](const VoteTracker* tracker) { return !tracker->attempt; });
   for (; !trackers_.empty() && !trackers_.front().attempt; trackers_.pop_front()) {
     ++first_sequence_;
   }

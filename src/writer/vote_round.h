@@ -10,8 +10,10 @@
 
 namespace quorate {
 
+class ChainRepair;
+
 // The attempts of one epoch that are collecting votes. Sends their records in batches, counts the
-// replies, and aborts the losers together with everything built on them.
+// replies, and aborts the losers together with the attempts that have used their changes.
 class VoteRound {
  public:
   class Observer {
@@ -45,7 +47,7 @@ class VoteRound {
   void mark_for_abort(const Attempt& attempt, const AbortReason& reason);
 
   // Aborts every voting attempt for which get_reason returns a reason or that is marked,
-  // and their successors.
+  // and the successors that depend on them. Calls get_reason in log order.
   void abort_if(absl::FunctionRef<std::optional<AbortReason>(const Attempt&)> get_reason);
   void abort_marked();
 
@@ -91,6 +93,10 @@ class VoteRound {
     std::vector<AttemptSequence> aborts;
   };
 
+  // Requires that attempt is in undecided_. Puts it last in the log order.
+  void add_tracker(const MutableAttemptRef& attempt);
+  // Returns false if attempt, which has a stale predecessor, must be aborted.
+  bool try_keep_successor(Attempt& attempt, ChainRepair& repair);
   VoteTracker* find_tracker(AttemptSequence sequence);
   void assign_replica_sets(VoteTracker& tracker) const;
   void enqueue_records(VoteTracker& tracker);
@@ -112,6 +118,9 @@ class VoteRound {
   // trackers_[i] has sequence first_sequence_ + i.
   std::deque<VoteTracker> trackers_;
   AttemptSequence first_sequence_ = 0;
+  // The trackers of the voting attempts, each after its predecessors. This is the order of their
+  // sequences, except that a no-op attempt precedes the successor for which it was created.
+  std::vector<VoteTracker*> log_order_;
   // The attempts from here on have not been encoded yet.
   AttemptSequence first_unsent_sequence_ = 0;
   // The latest result of create_fence in this epoch.

@@ -12,6 +12,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/probe.h"
+#include "tests/simulation/chain_run.h"
 #include "tests/simulation/random_run.h"
 #include "tests/simulation/simulation.h"
 #include "tests/simulation/sql/lock_programs.h"
@@ -34,8 +35,10 @@ struct Arguments {
   bool runs_sql = false;
   bool runs_locks = false;
   bool runs_mixed = false;
+  bool runs_chains = false;
 
   [[nodiscard]] Result<RunSummary> run_workload(std::uint64_t seed) const {
+    if (runs_chains) return run_chain_seed(seed, prints_trace);
     if (runs_mixed) return run_sql_seed(seed, prints_trace, get_mixed_workload());
     if (!runs_sql && !runs_locks) return run_seed(seed, prints_trace);
     return run_sql_seed(seed, prints_trace,
@@ -185,6 +188,8 @@ int main(int argc, char** argv) {
   app.add_flag("--locks", arguments.runs_locks, "Run the SQL workload of named locks");
   app.add_flag("--mixed", arguments.runs_mixed,
                "Run the SQL workload with savepoints, queues, migrations and random limits");
+  app.add_flag("--chains", arguments.runs_chains,
+               "Run bursts of key-value transactions that share leaves, but rarely keys");
   app.add_flag("--trace", arguments.prints_trace,
                "Print every fault, message and transaction of one seed")
       ->excludes(seeds);

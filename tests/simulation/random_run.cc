@@ -82,6 +82,8 @@ Result<void> check_stability(Simulation& simulation, FaultProfile profile,
   return {};
 }
 
+}  // namespace
+
 RunSummary summarize_run(Simulation& simulation, const FaultInjector& injector) {
   RunSummary summary{.trace_hash = simulation.get_scheduler().get_trace_hash()};
   summary.counters["virtual milliseconds"] = simulation.get_scheduler().get_time() / 1ms;
@@ -98,8 +100,6 @@ RunSummary summarize_run(Simulation& simulation, const FaultInjector& injector) 
   }
   return summary;
 }
-
-}  // namespace
 
 Result<RunSummary> run_seed(std::uint64_t seed, bool prints_trace) {
   Random random(seed);

@@ -15,6 +15,11 @@ struct RunSummary {
   std::map<std::string, std::uint64_t> counters;
 };
 
+class FaultInjector;
+class Simulation;
+
+RunSummary summarize_run(Simulation& simulation, const FaultInjector& injector);
+
 // Draws a cluster, a workload and faults from seed, runs them, repairs the faults and checks the
 // result. A violation is returned, or fails a CHECK.
 Result<RunSummary> run_seed(std::uint64_t seed, bool prints_trace = false);

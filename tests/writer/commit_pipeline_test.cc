@@ -38,7 +38,7 @@ class CommitPipelineTest : public testing::Test, private Network, private Commit
     WriteSet write_set{.start = start_};
     write_set.pages.push_back(
         {.page = kPage, .tree = kPage, .base_version = base_version, .image = create_empty_page()});
-    if (predecessor) write_set.predecessors.push_back(predecessor);
+    if (predecessor) write_set.predecessors.push_back({predecessor});
     AttemptRef attempt = pipeline_.try_submit(std::make_shared<Attempt>(std::move(write_set)));
     loop_.advance(kTickInterval);
     return attempt;

@@ -40,7 +40,7 @@ class PageTransaction::RangeCursor final : public Cursor {
         cursor_(transaction, tree, std::move(range), direction) {}
 
   Result<bool> advance() override {
-    TRY(transaction_.begin_read(tree_, mode_));
+    TRY(transaction_.begin_read(tree_, mode_, std::nullopt, /*has_recorded_range=*/true));
     return cursor_.advance(
         [this](const PageHandle& leaf) { transaction_.observe_all_entries(tree_, leaf, mode_); });
   }
@@ -90,7 +90,8 @@ Result<void> PageTransaction::check_for_interrupt() {
   return fiber_.get_interrupt();
 }
 
-Result<void> PageTransaction::begin_operation(TreeId tree, std::optional<std::string_view> key) {
+Result<void> PageTransaction::begin_operation(TreeId tree, std::optional<std::string_view> key,
+                                              bool has_recorded_range) {
   if (!unposted_splits_.empty()) [[unlikely]] {
     return make_error(ErrorCode::kInternalError, "a failed write was not rolled back");
   }
@@ -100,6 +101,7 @@ Result<void> PageTransaction::begin_operation(TreeId tree, std::optional<std::st
     TRY(apply_deferred_entries());
   }
   if (rebaser_) key ? rebaser_->record_key(tree, *key) : rebaser_->exclude_tree(tree);
+  if (!has_recorded_range) view_.record_key(tree, key);
   tree_ = tree;
   if (buffer_.get_page_count() > kMaxPageCount) return make_page_limit_error();
   if (freshness_.is_overfull()) [[unlikely]] {
@@ -109,12 +111,13 @@ Result<void> PageTransaction::begin_operation(TreeId tree, std::optional<std::st
 }
 
 Result<void> PageTransaction::begin_read(TreeId tree, ReadMode mode,
-                                         std::optional<std::string_view> key) {
+                                         std::optional<std::string_view> key,
+                                         bool has_recorded_range) {
   if (mode < ReadMode::kSnapshot) [[unlikely]] {
     if (freshness_.can_move_view()) TRY(confirm_leaves());
     view_.fix_snapshot();
   }
-  return begin_operation(tree, key);
+  return begin_operation(tree, key, has_recorded_range);
 }
 
 Result<void> PageTransaction::confirm_leaves() {
@@ -176,6 +179,7 @@ Result<std::shared_ptr<const RowWatch>> PageTransaction::watch_row(TreeId tree,
 
 std::unique_ptr<Cursor> PageTransaction::scan(TreeId tree, KeyRange range, ScanDirection direction,
                                               ReadMode mode) {
+  view_.record_range(tree, range);
   return std::make_unique<RangeCursor>(*this, tree, std::move(range), direction, mode);
 }
 
@@ -278,8 +282,8 @@ Result<void> PageTransaction::apply_deferred_entries() {
 Result<void> PageTransaction::apply_sorted_writes(
     std::span<const RowBuffer::Write* const> writes,
     absl::FunctionRef<Result<void>(const RowBuffer::Write&)> handle_absent_key) {
-  // A Rebaser needs one operation per key.
-  const bool is_rebasable = rebaser_ && writes.size() < kSortedWritesPerStep;
+  // With one operation per key, the execution depends on no other entries (W13, W16).
+  const bool is_small = writes.size() < kSortedWritesPerStep;
   absl::InlinedVector<std::string_view, kSortedWritesPerStep> keys;
   absl::InlinedVector<std::string_view, kSortedWritesPerStep> values;
   for (std::size_t index = 0; index < writes.size(); ++index) {
@@ -288,7 +292,7 @@ Result<void> PageTransaction::apply_sorted_writes(
         index + 1 == writes.size() || writes[index + 1]->tree != write.tree;
     if (!write.value) {
       if (!TRY(erase(write.tree, write.key))) TRY(handle_absent_key(write));
-    } else if (is_rebasable || (is_last_of_tree && keys.empty())) {
+    } else if (is_small || (is_last_of_tree && keys.empty())) {
       TRY(put(write.tree, write.key, *write.value));
     } else {
       keys.push_back(write.key);
@@ -435,7 +439,7 @@ Result<PageHandle> PageTransaction::read_page(PageId id) {
   if (access != nullptr && access->kind == RecordKind::kWrite) {
     return PageHandle{.id = id, .version = access->base_version, .image = access->image};
   }
-  return spiller_.is_private(id) ? spiller_.read_spilled_page(id) : view_.read_page(id);
+  return spiller_.is_private(id) ? spiller_.read_spilled_page(id) : view_.read_page(id, tree_);
 }
 
 void PageTransaction::prefetch_pages(std::span<const PageId> ids) {
@@ -538,6 +542,10 @@ Result<PreparedAttempt> PageTransaction::prepare_attempt() {
   write_set.start = start_;
   write_set.is_hidden = is_hidden_ || !write_set.altered_trees.empty();
   write_set.predecessors = view_.get_predecessors();
+  // A rebase can add predecessors.
+  if (prepared.rebaser || !write_set.predecessors.empty()) {
+    write_set.used_keys = view_.copy_used_keys();
+  }
   write_set.is_awaitable = PendingCommits::is_awaitable(write_set);
   return prepared;
 }

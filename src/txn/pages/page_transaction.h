@@ -237,10 +237,13 @@ class PageTransaction final : public Transaction, private PageSource {
                                                                                  : shortcut;
   }
 
-  // key is absent for an operation that uses more than one entry.
-  Result<void> begin_operation(TreeId tree, std::optional<std::string_view> key = std::nullopt);
+  // key is absent for an operation that uses more than one entry. That one depends on the whole
+  // tree, unless the view has recorded its range.
+  Result<void> begin_operation(TreeId tree, std::optional<std::string_view> key = std::nullopt,
+                               bool has_recorded_range = false);
   Result<void> begin_read(TreeId tree, ReadMode mode,
-                          std::optional<std::string_view> key = std::nullopt);
+                          std::optional<std::string_view> key = std::nullopt,
+                          bool has_recorded_range = false);
   Result<void> apply_deferred_entries();
   Result<bool> has_named_lock(std::uint32_t relation_id, std::string_view key);
   Result<void> finish_write();

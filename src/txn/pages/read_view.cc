@@ -10,6 +10,8 @@ namespace quorate {
 namespace {
 
 constexpr std::size_t kMaxOldPageCount = 128;
+// Further predecessors are whole attempts, so that a long scan searches a short list.
+constexpr std::size_t kMaxPagePredecessorCount = 64;
 
 PageHandle make_handle(PageId id, CommittedPage page) {
   return {.id = id, .version = page.version, .image = std::move(page.image), .is_committed = true};
@@ -66,8 +68,23 @@ Failure ReadView::request_restart() {
                                                : make_conflict_error(kCause);
 }
 
+void ReadView::add_predecessor(const UndecidedAccess& write, TreeId used_tree) {
+  for (Predecessor& predecessor : predecessors_) {
+    if (predecessor.write == write.page ||
+        (predecessor.write == nullptr && predecessor.attempt == write.attempt)) {
+      if (predecessor.tree != used_tree) predecessor.tree = PageId::kNone;
+      return;
+    }
+  }
+  predecessors_.push_back(
+      predecessors_.size() < kMaxPagePredecessorCount
+          ? write.make_predecessor(used_tree)
+          : Predecessor{.attempt = write.attempt, .revision = write.attempt->get_revision()});
+}
+
 // Returns the newest version of page if the view had it at its start.
-std::optional<PageHandle> ReadView::find_unchanged_page(PageId page, const PageEntry& entry) {
+std::optional<PageHandle> ReadView::find_unchanged_page(PageId page, const PageEntry& entry,
+                                                        TreeId used_tree) {
   const bool sees_undecided = visibility_ != Visibility::kCommitted;
   if (sees_undecided && has_lost_versions()) return std::nullopt;
   if (included_commits_.has_writer_recovered()) return std::nullopt;
@@ -80,9 +97,7 @@ std::optional<PageHandle> ReadView::find_unchanged_page(PageId page, const PageE
   if (write != nullptr &&
       (write->page->image->is_leaf() || !committed.image || committed.image->is_leaf())) {
     if (!sees_undecided || write->change_count > start_.undecided_change_count) return std::nullopt;
-    if (std::ranges::find(predecessors_, write->attempt) == predecessors_.end()) {
-      predecessors_.push_back(write->attempt);
-    }
+    add_predecessor(*write, used_tree);
     const PageAccess& access = *write->page;
     return PageHandle{.id = page, .version = access.base_version + 1, .image = access.image};
   }
@@ -91,10 +106,10 @@ std::optional<PageHandle> ReadView::find_unchanged_page(PageId page, const PageE
   return make_handle(page, committed);
 }
 
-Result<PageHandle> ReadView::read_page(PageId page) {
+Result<PageHandle> ReadView::read_page(PageId page, TreeId used_tree) {
   reader_.get_monitor().allow_preemption();
   std::optional<PageHandle> handle = reader_.visit_page(
-      page, [&](const PageEntry& entry) { return find_unchanged_page(page, entry); });
+      page, [&](const PageEntry& entry) { return find_unchanged_page(page, entry, used_tree); });
   if (!handle) handle = TRY(read_changed_page(page));
   if (may_speculate_ && handle->image->is_leaf()) leaf_reads_.push_back({page, handle->version});
   return std::move(*handle);

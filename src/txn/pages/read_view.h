@@ -42,6 +42,21 @@ class ReadView final : public TreeReader {
     ReadView& view_;
   };
 
+  // While this exists, the caller uses only the entry of key from the leaves that it reads.
+  class KeyUse {
+   public:
+    KeyUse(ReadView& view, TreeId tree, std::string_view key) : view_(view) {
+      view.record_key(tree, key);
+      view.used_tree_ = tree;
+    }
+    KeyUse(const KeyUse&) = delete;
+    KeyUse& operator=(const KeyUse&) = delete;
+    ~KeyUse() { view_.used_tree_ = PageId::kNone; }
+
+   private:
+    ReadView& view_;
+  };
+
   // Requires an available writer, and its lock.
   ReadView(Writer& writer, ClientFiber& fiber, Visibility visibility)
       : ReadView(writer.get_reader(), fiber, visibility, writer.get_reader().open_snapshot()) {}
@@ -69,8 +84,24 @@ class ReadView final : public TreeReader {
   // start is still there. The execution then has to be rebased if it writes that page.
   void ignore_later_attempts() { max_change_count_ = start_.undecided_change_count; }
 
-  // Fails with kRestartRequested if the execution must be restarted.
-  Result<PageHandle> read_page(PageId page) override;
+  // Fails with kRestartRequested if the execution must be restarted. Outside a KeyUse, the
+  // execution depends on everything in the page.
+  Result<PageHandle> read_page(PageId page) override { return read_page(page, used_tree_); }
+  // The execution depends only on the keys of used_tree that it records (W16).
+  Result<PageHandle> read_page(PageId page, TreeId used_tree);
+
+  // An absent key stands for every key of tree.
+  void record_key(TreeId tree, std::optional<std::string_view> key) {
+    if (visibility_ == Visibility::kCommitted) return;
+    key ? used_keys_.add_key(tree, *key) : used_keys_.add_tree(tree);
+  }
+  void record_range(TreeId tree, const KeyRange& range) {
+    if (visibility_ != Visibility::kCommitted) used_keys_.add_range(tree, range);
+  }
+  // Returns null if the view has stopped recording, because it reads no undecided version.
+  [[nodiscard]] std::shared_ptr<const UsedKeys> copy_used_keys() const {
+    return visibility_ == Visibility::kCommitted ? nullptr : std::make_shared<UsedKeys>(used_keys_);
+  }
 
   // Returns true if the view certainly has this version, without loading the page. Requires that
   // the view has no earlier one.
@@ -110,10 +141,8 @@ class ReadView final : public TreeReader {
   // Acts like the read of a changed page, if any page may have changed.
   Result<void> check_for_changes();
 
-  // The undecided attempts that the view has read from.
-  [[nodiscard]] const absl::InlinedVector<AttemptRef, 2>& get_predecessors() const {
-    return predecessors_;
-  }
+  // The undecided versions that the view has read.
+  [[nodiscard]] const Predecessors& get_predecessors() const { return predecessors_; }
 
   [[nodiscard]] const Snapshot& get_snapshot() const { return *snapshot_; }
   [[nodiscard]] const OpenSnapshot& get_start() const { return start_; }
@@ -122,7 +151,9 @@ class ReadView final : public TreeReader {
 
  private:
   Result<PageHandle> read_changed_page(PageId page);
-  std::optional<PageHandle> find_unchanged_page(PageId page, const PageEntry& entry);
+  std::optional<PageHandle> find_unchanged_page(PageId page, const PageEntry& entry,
+                                                TreeId used_tree);
+  void add_predecessor(const UndecidedAccess& write, TreeId used_tree);
   std::shared_ptr<PageFetch> fetch_old_versions(PageId page);
   Result<CommittedPage> wait_for_page(const std::shared_ptr<PageFetch>& fetch);
 
@@ -137,7 +168,9 @@ class ReadView final : public TreeReader {
   std::vector<PageRead> leaf_reads_;
   bool needs_restart_ = false;
   bool has_fixed_snapshot_ = false;
-  absl::InlinedVector<AttemptRef, 2> predecessors_;
+  Predecessors predecessors_;
+  // Of the current KeyUse.
+  TreeId used_tree_ = PageId::kNone;
   IncludedCommits included_commits_;
   ShortcutSet shortcuts_;
   std::optional<std::string_view> point_key_;
@@ -145,6 +178,7 @@ class ReadView final : public TreeReader {
   absl::flat_hash_map<PageId, std::shared_ptr<PageFetch>> old_pages_;
   // From a recent prefetch_pages, in the order in which they will be read.
   std::vector<PageId> hinted_pages_;
+  UsedKeys used_keys_;
 };
 
 }  // namespace quorate

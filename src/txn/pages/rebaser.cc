@@ -73,7 +73,7 @@ bool Rebaser::try_rebase(const Writer& writer, WriteSet& write_set) const {
       return false;
     }
     access.base_version = *version;
-    if (write != nullptr) write_set.predecessors.push_back(write->attempt);
+    if (write != nullptr) write_set.predecessors.push_back(write->make_predecessor(access.tree));
   }
   if (pipeline.validate_write_set(write_set)) return false;
   PROBE("txn.rebased");

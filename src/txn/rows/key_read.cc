@@ -39,6 +39,7 @@ Result<std::optional<std::string>> KeyRead::find_changed_key(ReadView& view, Rea
   const std::string& key = range.begin;
   const ReadView::PointRead first_read(view, key);
   const ReadView::PointRead later_read(later_view, key);
+  const ReadView::KeyUse key_use(later_view, tree, key);
   const EntryPosition before = TRY(find_position(view, tree, key));
   const EntryPosition after = TRY(find_position(later_view, tree, key));
   const bool existed = before.has_key(key);

@@ -37,8 +37,8 @@ bool PendingCommits::is_awaitable(const WriteSet& write_set) {
   const auto is_internal_write = [](const PageAccess& access) {
     return access.kind == RecordKind::kWrite && !access.image->is_leaf();
   };
-  const auto can_be_included = [](const AttemptRef& predecessor) {
-    return predecessor->is_awaitable || predecessor->is_committed();
+  const auto can_be_included = [](const Predecessor& predecessor) {
+    return predecessor.attempt->is_awaitable || predecessor.attempt->is_committed();
   };
   return !write_set.is_hidden && write_set.pages.size() <= kMaxPageCount &&
          std::ranges::none_of(write_set.pages, is_internal_write) &&

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "writer/undecided_pages.h"
+
+namespace quorate {
+
+// Takes aborted attempts out of the chains of undecided page versions, and keeps the successors
+// that did not use their changes (W16). Such a successor keeps its records and its votes. So each
+// aborted version below one of its writes is replaced by a no-op attempt, which commits the same
+// version number without a change.
+//
+// One object serves one pass over the voting attempts, in log order. The aborted ones must stay in
+// UndecidedPages until the pass ends. Requires the writer's lock.
+class ChainRepair {
+ public:
+  explicit ChainRepair(UndecidedPages& undecided) : undecided_(undecided) {}
+
+  // Call just before attempt is aborted.
+  void record_abort(const AttemptRef& attempt, const AbortReason& reason);
+
+  // Rebuilds the pages of attempt, which has a stale predecessor, without the aborted changes.
+  // Returns the no-op attempts that must be submitted and logged ahead of it, which are already in
+  // UndecidedPages. Returns nothing, and has no effect, if attempt must be aborted.
+  std::optional<std::vector<MutableAttemptRef>> try_keep_successor(Attempt& attempt);
+
+ private:
+  // What stands for the result of a write that was aborted or rebuilt.
+  struct Replacement {
+    PageRef old_image;
+    // Null if it is unknown, or if the aborted attempt allocated the page.
+    PageRef new_image;
+    PageVersion new_version = 0;
+  };
+
+  struct AbortedWrite {
+    AttemptRef attempt;
+    const PageAccess* write = nullptr;
+  };
+
+  // A page with an aborted write, after the attempts that the pass has visited.
+  struct Chain {
+    // As in Replacement.
+    PageRef image;
+    // The aborted writes since the last one that was kept.
+    absl::InlinedVector<AbortedWrite, 1> gap;
+    // No later record on the page can be kept.
+    bool is_lost = false;
+  };
+
+  [[nodiscard]] bool has_same_reads(const Attempt& attempt) const;
+  // Returns the result of write on the image of chain, or null if it would have another effect.
+  static PageRef rebuild_image(const PageAccess& write, const Chain& chain);
+  MutableAttemptRef replace_by_no_op(const AbortedWrite& aborted, const PageRef& image);
+  // Returns the last write of a version up to max_version that is undecided.
+  [[nodiscard]] std::optional<Predecessor> find_predecessor(const PageAccess& page,
+                                                            PageVersion max_version) const;
+  void update_predecessors(Attempt& attempt) const;
+
+  UndecidedPages& undecided_;
+  absl::flat_hash_map<const PageAccess*, Replacement> replacements_;
+  absl::flat_hash_map<PageId, Chain> chains_;
+};
+
+}  // namespace quorate
