@@ -4,7 +4,8 @@ namespace quorate {
 
 Engine::Engine(const Topology& topology, Slot slot, EngineOptions options, EventLoop& loop,
                Network& network)
-    : writer_(topology, slot, options.cache_bytes, loop, network, *this,
+    : guaranteed_snapshot_age_(options.guaranteed_snapshot_age),
+      writer_(topology, slot, options.cache_bytes, loop, network, *this,
               std::move(options.monitor)),
       services_(writer_, options.spill_page_count),
       maintainer_(services_, options.merge_delay),

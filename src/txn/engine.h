@@ -13,6 +13,8 @@ struct EngineOptions {
   Duration merge_delay = std::chrono::seconds(10);
   // A transaction commits the pages that it has allocated whenever it has buffered this many more.
   std::size_t spill_page_count = 2048;
+  // Older snapshots expire while a storage node has less free space than its reserve.
+  Duration guaranteed_snapshot_age = kMaxSnapshotAge;
   TransactionLimits limits;
   MembershipOptions membership;
   Monitor::Options monitor;
@@ -68,6 +70,8 @@ class Engine final : public TransactionManager, private Writer::Observer {
   }
   void handle(NodeId sender, MemberStatus status) override {
     storage_monitor_.record_status(sender, status);
+    if (status.free_space == FreeSpace::kBelowReserve)
+      writer_.expire_snapshots(guaranteed_snapshot_age_);
     membership_controller_.handle(sender, std::move(status));
   }
   void handle(NodeId /*sender*/, const SnapshotHold& /*hold*/) override {
@@ -76,6 +80,7 @@ class Engine final : public TransactionManager, private Writer::Observer {
   void tick() override;
   [[nodiscard]] std::optional<std::string> find_commit_obstacle() const;
 
+  Duration guaranteed_snapshot_age_;
   Writer writer_;
   StorageMonitor storage_monitor_{writer_.get_context(), writer_.get_slot()};
   TransactionServices services_;

@@ -52,6 +52,11 @@ class SnapshotRegistry {
   // Ends the sharing of the newest registration, so that its time stays close to that of its use.
   void tick();
 
+  // Lets storage collect the page versions of the snapshots that are now older than max_age.
+  void expire_snapshots(Duration max_age) { expiry_cutoff_ = loop_.get_time() - max_age; }
+  // The snapshots that were taken before the result have expired.
+  [[nodiscard]] MonotonicTime get_expiry_cutoff() const { return expiry_cutoff_; }
+
   // These return nullptr if no such snapshot is in use.
   [[nodiscard]] const Snapshot* find_newest() const;
   // Considers those that had outlasted a short transaction at the last tick.
@@ -70,6 +75,7 @@ class SnapshotRegistry {
   std::deque<std::shared_ptr<RegisteredState>> states_;
   std::deque<std::shared_ptr<RegisteredState>> pinned_states_;
   std::optional<Snapshot> newest_long_lived_;
+  MonotonicTime expiry_cutoff_ = MonotonicTime::min();
   bool can_share_newest_ = false;
 };
 

@@ -153,7 +153,7 @@ void Writer::tick() {
 }
 
 void Writer::send_heartbeat() {
-  const Snapshot* const oldest = snapshots_.find_oldest(context_.get_time() - kMaxSnapshotAge);
+  const Snapshot* const oldest = snapshots_.find_oldest(snapshots_.get_expiry_cutoff());
   context_.send(
       context_.get_placement().get_storage_nodes(),
       Heartbeat{.slot = slot_,
@@ -164,17 +164,18 @@ void Writer::send_heartbeat() {
 
 void Writer::send_snapshot_hold() {
   const MonotonicTime now = context_.get_time();
-  const Snapshot* const oldest = snapshots_.find_oldest(now - kMaxSnapshotAge);
+  const Snapshot* const oldest = snapshots_.find_oldest(snapshots_.get_expiry_cutoff());
   if (oldest == snapshots_.find_oldest(now - kLongSnapshotAge)) return;
   // Storage drops a hold whose snapshot has ended, so its replacement is not delayed.
   if (std::exchange(held_snapshot_, *oldest) == *oldest &&
       context_.get_tick_count() < next_hold_tick_) {
     return;
   }
-  SnapshotHold hold{.slot = slot_,
-                    .snapshot = *oldest,
-                    .later_snapshots = snapshots_.list_snapshots(
-                        now - kMaxSnapshotAge, now - kLongSnapshotAge, applier_.get_snapshot())};
+  SnapshotHold hold{
+      .slot = slot_,
+      .snapshot = *oldest,
+      .later_snapshots = snapshots_.list_snapshots(
+          snapshots_.get_expiry_cutoff(), now - kLongSnapshotAge, applier_.get_snapshot())};
   const std::size_t heartbeat_count = std::min(
       1 + hold.later_snapshots.size() / kListedSnapshotsPerHeartbeat, kMaxHoldHeartbeatCount);
   next_hold_tick_ = context_.get_tick_count() + heartbeat_count * kTicksPerHeartbeat;

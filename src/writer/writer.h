@@ -74,6 +74,8 @@ class Writer final : private MessageReceiver,
   // Returns the applied snapshot, which then stays readable for as long as any earlier one is in
   // use.
   Result<Snapshot> pin_applied_snapshot();
+  // See SnapshotRegistry.
+  void expire_snapshots(Duration max_age) { snapshots_.expire_snapshots(max_age); }
 
   // observer is called with the lock held, just before each log entry is applied.
   using EntryObserver = std::function<void(EntryId id, std::string_view encoded_attempts)>;

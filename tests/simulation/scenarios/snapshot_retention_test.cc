@@ -173,6 +173,41 @@ TEST_F(SnapshotRetentionTest, NewSnapshotOfABusyPageSurvivesALongPartition) {
   EXPECT_EQ(finish_read(), 1);
 }
 
+class OldSnapshotTest : public SnapshotRetentionTest {
+ protected:
+  static constexpr Duration kGuaranteedAge = 20s;
+
+  void report_free_space(FreeSpace free_space) {
+    get_cluster().find_storage(get_storage_id(0))->storage_node.set_free_space(free_space);
+  }
+
+ private:
+  void adjust_options(ClusterOptions& options) override {
+    options.engine.guaranteed_snapshot_age = kGuaranteedAge;
+    options.storage.silent_writer_timeout = kGuaranteedAge;
+  }
+};
+
+TEST_F(OldSnapshotTest, StaysReadableWhileStorageHasSpace) {
+  take_snapshot();
+  report_free_space(FreeSpace::kBelowReserve);
+  overwrite_version();
+  report_free_space(FreeSpace::kLow);
+  run_for(2 * kGuaranteedAge);
+  overwrite_version();
+  EXPECT_EQ(finish_read(), 1);
+}
+
+TEST_F(OldSnapshotTest, ExpiresWhenANodeIsBelowItsReserve) {
+  take_snapshot();
+  report_free_space(FreeSpace::kBelowReserve);
+  overwrite_version();
+  run_for(2 * kGuaranteedAge);
+  overwrite_version();
+  EXPECT_EQ(finish_read(), std::nullopt);
+  EXPECT_EQ(reader_->error_code, ErrorCode::kSnapshotTooOld);
+}
+
 class SnapshotExpiryTest : public SnapshotRetentionTest {
  protected:
   static constexpr Duration kSilenceTimeout = 60s;
