@@ -35,6 +35,12 @@ inline std::string get_next_key(std::string_view key) {
   return std::string(key) + '\0';
 }
 
+// One of count disjoint parts of the work on a tree.
+struct TreePart {
+  std::size_t index = 0;
+  std::size_t count = 1;
+};
+
 enum class ScanDirection : std::uint8_t { kForward, kBackward };
 
 }  // namespace quorate

@@ -1,10 +1,13 @@
 #include "btree/sorted_update.h"
 
 #include "btree/search.h"
+#include "btree/split.h"
 #include "btree/update.h"
 
 namespace quorate {
 namespace {
+
+constexpr std::size_t kReservedLeafBytes = Page::kCapacity / 10;
 
 // The keys from begin_index up to end_index belong to leaf.
 struct LeafRun {
@@ -61,6 +64,12 @@ Result<void> store_run(PageSource& source, TreeId tree, LeafRun run,
   return {};
 }
 
+bool can_append(const Page& leaf, std::string_view key, std::string_view value) {
+  // A split requires two entries.
+  const std::size_t reserved_bytes = leaf.get_entry_count() < 2 ? 0 : kReservedLeafBytes;
+  return Page::kEntryOverhead + key.size() + value.size() + reserved_bytes <= leaf.get_free_bytes();
+}
+
 }  // namespace
 
 Result<void> store_sorted_entries(PageSource& source, TreeId tree,
@@ -75,6 +84,30 @@ Result<void> store_sorted_entries(PageSource& source, TreeId tree,
   source.prefetch_pages(leaves);
   for (const LeafRun& run : runs) {
     TRY(store_run(source, tree, run, keys, values));
+  }
+  return {};
+}
+
+Result<void> append_sorted_entries(PageSource& source, TreeId tree,
+                                   std::span<const std::string_view> keys,
+                                   std::span<const std::string_view> values) {
+  for (std::size_t index = 0; index < keys.size();) {
+    auto [leaf, entry_index] = TRY(find_position(source, tree, keys[index]));
+    if (entry_index < leaf.image->get_entry_count()) {
+      return make_error(ErrorCode::kInternalError, "an appended key is not the last of tree {:x}",
+                        static_cast<std::uint64_t>(tree));
+    }
+    if (!can_append(*leaf.image, keys[index], values[index])) {
+      split_for_insertion(source, tree, std::move(leaf), keys[index]);
+      continue;
+    }
+    PageEditor editor = source.edit_page(std::move(leaf));
+    do {
+      editor.apply(InsertEntry{.index = static_cast<std::uint16_t>(entry_index++),
+                               .key = keys[index],
+                               .value = values[index]});
+      ++index;
+    } while (index < keys.size() && can_append(editor.get_page(), keys[index], values[index]));
   }
   return {};
 }

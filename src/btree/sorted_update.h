@@ -14,4 +14,10 @@ Result<void> store_sorted_entries(PageSource& source, TreeId tree,
                                   std::span<const std::string_view> keys,
                                   std::span<const std::string_view> values);
 
+// Like store_sorted_entries, but keeps a tenth of each leaf free for later insertions. Fails with
+// kInternalError unless the keys are above every key of tree.
+Result<void> append_sorted_entries(PageSource& source, TreeId tree,
+                                   std::span<const std::string_view> keys,
+                                   std::span<const std::string_view> values);
+
 }  // namespace quorate

@@ -29,9 +29,13 @@ Result<LevelSample> sample_children(TreeReader& source, const LevelSample& paren
   for (const PageId first_id : ids) {
     // The pages that a split has added are not children until their separators have been posted.
     // The children of the next parent are known only if the whole level is.
+    std::string_view low_key;
     for (PageId id = first_id; id != PageId::kNone;) {
-      id = sample.pages.emplace_back(TRY(source.read_page(id))).image->get_right_sibling();
+      const Page& page = *sample.pages.emplace_back(TRY(source.read_page(id))).image;
+      id = page.get_right_sibling();
       if (sample.weight > 1 || std::ranges::count(ids, id) > 0) break;
+      // The links of a damaged tree can form a cycle.
+      if (page.get_high_key() <= std::exchange(low_key, page.get_high_key())) break;
     }
   }
   return sample;
@@ -42,7 +46,7 @@ Result<LevelSample> sample_children(TreeReader& source, const LevelSample& paren
 Result<TreeSize> estimate_tree_size(TreeReader& source, TreeId tree) {
   LevelSample level{.pages = {TRY(source.read_page(tree))}};
   TreeSize size{.page_count = 1};
-  while (!level.pages.front().image->is_leaf()) {
+  for (int height = level.pages.front().image->get_level(); height > 0; --height) {
     level = TRY(sample_children(source, level));
     size.page_count += level.weight * static_cast<double>(level.pages.size());
   }

@@ -26,13 +26,14 @@ Result<std::vector<PageId>> prefetch_children(TreeReader& source, const Page& pa
 // Follows the sibling chains of all levels at once, each as far as the links of its parents lead.
 class StructureVerifier {
  public:
-  StructureVerifier(TreeReader& source, PageVisitor visit) : source_(source), visit_(visit) {}
+  StructureVerifier(TreeReader& source, TreePart part, PageVisitor visit)
+      : source_(source), part_(part), visit_(visit) {}
 
   Result<void> verify_tree(TreeId tree) {
     chains_.resize(TRY(source_.read_page(tree)).image->get_level() + 1);
     chains_.back().next_page = tree;
     for (std::size_t level = chains_.size(); level-- > 0;) {
-      while (chains_[level].next_page != PageId::kNone) {
+      while (chains_[level].next_page != PageId::kNone && (level > 0 || follows_leaves_)) {
         TRY(verify_next_page(level));
       }
     }
@@ -56,19 +57,36 @@ class StructureVerifier {
     if (image.get_level() != level) return make_structure_error(page.id, "has the wrong level");
     if (!has_ordered_keys(image, chain.low_key))
       return make_structure_error(page.id, "has keys that are out of order");
-    const std::vector<PageId> children = TRY(prefetch_children(source_, image));
+    if (level == 1) TRY(enter_leaf_parent(page));
+    std::vector<PageId> children;
+    if (level > 1 || follows_leaves_) children = TRY(prefetch_children(source_, image));
     for (std::size_t index = 0; index < children.size(); ++index) {
-      Chain& lower_chain = chains_[level - 1];
-      const std::string_view key = image.get_key(index);
-      if (key.empty()) lower_chain.next_page = children[index];
-      // A page has no parent until its separator has been posted.
-      while (lower_chain.next_page != PageId::kNone && lower_chain.low_key < key) {
-        TRY(verify_next_page(level - 1));
-      }
-      if (lower_chain.next_page != children[index] || lower_chain.low_key != key)
-        return make_structure_error(page.id, "has a child outside the sibling chain");
+      TRY(verify_link(page, index));
     }
     chain = {image.get_right_sibling(), std::string(image.get_high_key())};
+    return {};
+  }
+
+  // Follows the chain below parent up to its child at index.
+  Result<void> verify_link(const PageHandle& parent, std::size_t index) {
+    const std::size_t level = parent.image->get_level() - 1;
+    Chain& chain = chains_[level];
+    const std::string_view key = parent.image->get_key(index);
+    const PageId child = TRY(get_child(*parent.image, index));
+    if (key.empty()) chain.next_page = child;
+    // A page has no parent until its separator has been posted.
+    while (chain.next_page != PageId::kNone && chain.low_key < key) {
+      TRY(verify_next_page(level));
+    }
+    if (chain.next_page == child && chain.low_key == key) return {};
+    return make_structure_error(parent.id, "has a child outside the sibling chain");
+  }
+
+  // The part that has the leaves of the previous parent checks that they lead to those of parent.
+  Result<void> enter_leaf_parent(const PageHandle& parent) {
+    if (follows_leaves_) TRY(verify_link(parent, 0));
+    follows_leaves_ = leaf_parent_count_++ % part_.count == part_.index;
+    chains_.front() = {TRY(get_child(*parent.image, 0)), std::string(parent.image->get_key(0))};
     return {};
   }
 
@@ -85,15 +103,20 @@ class StructureVerifier {
   }
 
   TreeReader& source_;
+  TreePart part_;
   PageVisitor visit_;
+  std::size_t leaf_parent_count_ = 0;
+  // The leaves of the last parent belong to part_.
+  bool follows_leaves_ = true;
   // By level.
   std::vector<Chain> chains_;
 };
 
 }  // namespace
 
-Result<void> verify_tree_structure(TreeReader& source, TreeId tree, PageVisitor visit) {
-  return StructureVerifier(source, visit).verify_tree(tree);
+Result<void> verify_tree_structure(TreeReader& source, TreeId tree, TreePart part,
+                                   PageVisitor visit) {
+  return StructureVerifier(source, part, visit).verify_tree(tree);
 }
 
 Result<void> visit_reachable_leaves(TreeReader& source, TreeId tree, PageVisitor visit) {

@@ -39,6 +39,11 @@ std::unique_ptr<TransactionRunner> Runner::create_nested_runner() {
   return runner;
 }
 
+std::unique_ptr<Transaction> Runner::import_snapshot(const OpenSnapshot& snapshot) {
+  return std::make_unique<PageTransaction>(services_, fiber_, TransactionOptions(),
+                                           Visibility::kCommitted, snapshot);
+}
+
 Result<void> Runner::run_one_shot(const TransactionOptions& options, Body body) {
   Monitor& monitor = writer_.get_monitor();
   const MonitorScope scope(monitor.is_shared() && !retry_state_.ticket ? nullptr : &monitor);

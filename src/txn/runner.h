@@ -24,6 +24,7 @@ class Runner final : public TransactionRunner {
   Result<std::unique_ptr<Transaction>> begin(const TransactionOptions& options) override;
   Result<void> commit(std::unique_ptr<Transaction> transaction) override;
   Result<void> publish_rollback(Transaction& transaction, bool is_ending) override;
+  std::unique_ptr<Transaction> import_snapshot(const OpenSnapshot& snapshot) override;
   void release_turn() override;
   Result<void> renew_turn() override;
   bool postpone_turn(Transaction& transaction) override;

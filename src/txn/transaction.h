@@ -15,6 +15,7 @@
 namespace quorate {
 
 class RowWatch;
+struct OpenSnapshot;
 struct TreeSize;
 
 // Iterates over a key range. Must not outlive its transaction. A key that is present throughout
@@ -120,6 +121,9 @@ class Transaction {
   // Returns a read-only transaction at the start of the current snapshot, which outlasts a move to
   // another. It must not outlive the runner. Returns nullptr in a one-shot transaction.
   virtual std::unique_ptr<Transaction> copy_snapshot() { return nullptr; }
+  // Returns the committed part of the snapshot for TransactionRunner::import_snapshot, or nullptr
+  // if the transaction has written or locked anything.
+  virtual std::shared_ptr<const OpenSnapshot> export_snapshot() = 0;
 
   // Fails with kSerializationFailure if the current statement has missed a commit that it must see
   // (see TransactionOptions::requires_current_data). Call before sending a result after which the
@@ -148,6 +152,9 @@ class Transaction {
   virtual Result<double> estimate_leaf_count(TreeId tree, const KeyRange& range) = 0;
   // See btree/tree_size.h. The commit does not depend on the result.
   virtual Result<TreeSize> estimate_size(TreeId tree) = 0;
+  // See btree/tree_partition.h. The commit does not depend on the result.
+  virtual Result<std::vector<std::string>> list_partition_keys(TreeId tree,
+                                                               std::size_t range_count) = 0;
 
   // Writes fail with kProgramLimitExceeded above kMaxKeyBytes, kMaxEntryBytes or the transaction
   // size limit. Replacing a value by one of equal size logs only the bytes that differ.
@@ -211,10 +218,13 @@ class Transaction {
   virtual void limit_visible_writes(std::optional<std::size_t> /*write_count*/) {}
 
   virtual Result<TreeId> create_tree() = 0;
+  // Loads a tree that no client uses yet. See append_sorted_entries in btree/sorted_update.h.
+  virtual Result<void> append_entries(TreeId tree, std::span<const std::string_view> keys,
+                                      std::span<const std::string_view> values) = 0;
 
   // Fails with kDataCorrupted if the links between the pages of tree are inconsistent. The commit
   // does not depend on the result.
-  virtual Result<void> verify_tree(TreeId tree) = 0;
+  virtual Result<void> verify_tree(TreeId tree, TreePart part) = 0;
   // Returns a new tree with every entry that a scan or a search of a damaged tree could find, and
   // locks their leaves.
   virtual Result<TreeId> salvage_tree(TreeId tree) = 0;

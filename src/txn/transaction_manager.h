@@ -70,6 +70,10 @@ class TransactionRunner {
     return {};
   }
 
+  // Returns a read-only transaction at a snapshot of any thread of this writer. It must not outlive
+  // the runner, and needs no commit.
+  virtual std::unique_ptr<Transaction> import_snapshot(const OpenSnapshot& snapshot) = 0;
+
   // Ends the reservation of pages that begin makes for the retry of a loser. Call when such a
   // transaction ends without a commit.
   virtual void release_turn() = 0;

@@ -139,7 +139,7 @@ class RandomRun {
           entries[{tree, std::string(cursor->get_key())}] = cursor->get_value();
         }
         // A system tree has no root before its first write.
-        if (entries.size() > earlier_entry_count) TRY(reader->verify_tree(tree));
+        if (entries.size() > earlier_entry_count) TRY(reader->verify_tree(tree, {}));
       }
     }
     EXPECT_TRUE(entries == expected_entries) << "after version " << history_.size() - 1;

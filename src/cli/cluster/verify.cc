@@ -5,7 +5,9 @@
 #include <algorithm>
 
 #include "cli/client/maintenance_session.h"
+#include "cli/client/parallel.h"
 #include "cli/cluster/status.h"
+#include "node/control_client.h"
 #include "protocol/placement.h"
 
 namespace quorate {
@@ -14,6 +16,9 @@ namespace {
 constexpr Duration kCallTimeout = std::chrono::seconds(5);
 // Several checkpoint intervals.
 constexpr auto kCheckpointTimeout = std::chrono::seconds(60);
+
+// Each node scans about this many of its segments at a time.
+constexpr std::size_t kScansPerNode = 2;
 
 // The open transaction keeps the storage nodes from collecting the page versions of snapshot.
 struct PinnedSnapshot {
@@ -48,14 +53,14 @@ Result<PinnedSnapshot> pin_snapshot_on_any_writer(const ClusterConfig& config) {
 }
 
 // Makes one call to each replica that has not finished. Returns whether one of them advanced.
-Result<bool> advance_scans(const ClusterConfig& config, const Snapshot& snapshot,
+Result<bool> advance_scans(ControlClient& nodes, const Snapshot& snapshot,
                            std::vector<ReplicaScan>& scans) {
   std::vector<ControlCall> calls;
   for (const auto& [node, progress] : scans) {
     calls.push_back({.node = node});
     if (progress.next_page) calls.back().request.digest = {snapshot, *progress.next_page};
   }
-  const std::vector<Result<NodeReport>> reports = TRY(call_nodes(config, calls, kCallTimeout));
+  const std::vector<Result<NodeReport>> reports = nodes.call_nodes(calls, kCallTimeout);
   bool has_advanced = false;
   for (std::size_t index = 0; index < scans.size(); ++index) {
     auto& [node, progress] = scans[index];
@@ -79,11 +84,14 @@ Result<void> check_storage_nodes_answer(const ClusterStatus& status) {
   return {};
 }
 
-// Updates placement and starts over if a replica of segment has moved.
-Result<NamesByDigest> digest_current_replicas(const ClusterConfig& config, Placement& placement,
-                                              const Snapshot& snapshot, SegmentId segment) {
+// Takes a snapshot for segment alone. Starts over if its writer has stopped or a replica has moved.
+Result<NamesByDigest> digest_current_replicas(const ClusterConfig& config, Placement placement,
+                                              SegmentId segment) {
   while (true) {
-    Result<NamesByDigest> digests = digest_replicas(config, placement, snapshot, segment);
+    PinnedSnapshot pinned = TRY(pin_snapshot_on_any_writer(config));
+    Result<NamesByDigest> digests = digest_replicas(config, placement, pinned.snapshot, segment);
+    if (digests && digests->size() == 1) return digests;
+    if (!pinned.connection.execute("ROLLBACK")) continue;
     if (digests) return digests;
     const ReplicaGroup scanned = placement.get_membership().groups.at(segment);
     placement = Placement(TRY(get_membership(TRY(query_nodes(config, kCallTimeout)))));
@@ -107,8 +115,9 @@ Result<NamesByDigest> digest_replicas(const ClusterConfig& config, const Placeme
   const auto is_unfinished = [](const ReplicaScan& scan) {
     return scan.progress.next_page.has_value();
   };
+  ControlClient nodes(TRY(load_control_credentials(config)));
   for (auto advance_time = client::Clock::now(); std::ranges::any_of(scans, is_unfinished);) {
-    if (TRY(advance_scans(config, snapshot, scans))) advance_time = client::Clock::now();
+    if (TRY(advance_scans(nodes, snapshot, scans))) advance_time = client::Clock::now();
     if (client::Clock::now() - advance_time > kCheckpointTimeout) {
       return make_error(ErrorCode::kQueryCanceled, "{} has not stored the snapshot within {} s",
                         std::ranges::find_if(scans, is_unfinished)->node.name,
@@ -123,21 +132,29 @@ Result<NamesByDigest> digest_replicas(const ClusterConfig& config, const Placeme
 }
 
 Result<void> verify_replicas(const ClusterConfig& config) {
-  const PinnedSnapshot pinned = TRY(pin_snapshot_on_any_writer(config));
-  Placement placement(TRY(get_membership(TRY(query_nodes(config, kCallTimeout)))));
-  std::uint32_t different_count = 0;
-  for (std::uint32_t segment = 0; segment < config.segment_count; ++segment) {
-    const auto names_by_digest = TRY(digest_current_replicas(config, placement, pinned.snapshot,
-                                                             static_cast<SegmentId>(segment)));
+  TRY(pin_snapshot_on_any_writer(config));
+  const Placement placement(TRY(get_membership(TRY(query_nodes(config, kCallTimeout)))));
+  std::atomic<std::uint32_t> different_count = 0;
+  const auto verify_segment = [&](int /*worker_index*/, std::int64_t segment) -> Result<void> {
+    const auto names_by_digest =
+        TRY(digest_current_replicas(config, placement, static_cast<SegmentId>(segment)));
+    std::string lines;
     for (const auto& [digest, names] : names_by_digest) {
-      fmt::print("segment {}: {} pages, digest {:016x} on {}\n", segment, digest.page_count,
-                 digest.hash, fmt::join(names, ", "));
+      lines += fmt::format("segment {}: {} pages, digest {:016x} on {}\n", segment,
+                           digest.page_count, digest.hash, fmt::join(names, ", "));
     }
+    fmt::print("{}", lines);
+    std::fflush(stdout);
     if (names_by_digest.size() > 1) ++different_count;
-  }
+    return {};
+  };
+  const std::size_t worker_count =
+      kScansPerNode * placement.get_storage_nodes().size() / kReplicaCount;
+  TRY(client::run_on_workers(std::max(static_cast<int>(worker_count), 1), config.segment_count,
+                             verify_segment));
   if (different_count > 0) {
     return make_error(ErrorCode::kDataCorrupted, "the replicas of {} of {} segments differ",
-                      different_count, config.segment_count);
+                      different_count.load(), config.segment_count);
   }
   fmt::print("the replicas of all {} segments are identical\n", config.segment_count);
   return check_storage_nodes_answer(TRY(query_nodes(config, kCallTimeout)));

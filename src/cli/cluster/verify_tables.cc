@@ -2,32 +2,92 @@
 
 #include <fmt/format.h>
 
+#include <mutex>
+#include <optional>
+
 #include "cli/client/maintenance_session.h"
+#include "cli/client/parallel.h"
 
 namespace quorate {
+namespace {
 
-Result<void> verify_tables(std::span<const std::string> dsns) {
-  constexpr auto kTableTimeout = std::chrono::hours(24);
-  client::Connection connection = TRY(open_any_maintenance_session(dsns));
+constexpr auto kTableTimeout = std::chrono::days(30);
+constexpr auto kProgressInterval = std::chrono::seconds(10);
+constexpr std::string_view kTables = "pg_class c WHERE relkind = 'r'";
+
+// Runs beside the verification of table, so a failure only omits a line.
+void print_progress(const std::string& dsn, const client::Row& table) {
+  const Result<client::Rows> rows =
+      open_maintenance_session(dsn).and_then([&](client::Connection connection) {
+        return connection.execute(fmt::format(
+            "SELECT phase, done, total FROM quorate_scan_progress WHERE relid = {}", table.at(0)));
+      });
+  for (const client::Row& row : rows.value_or(client::Rows())) {
+    fmt::print(stderr, "table \"{}\": {}, {} of {}\n", table.at(1), row.at(0), row.at(1),
+               row.at(2));
+  }
+}
+
+// table has the OID and the name.
+Result<client::Rows> list_problems(const std::string& dsn, const client::Row& table) {
+  client::Connection connection = TRY(open_maintenance_session(dsn));
   connection.set_timeout(kTableTimeout);
-  constexpr std::string_view kTables = "pg_class c WHERE relkind = 'r'";
-  const client::Rows tables =
-      TRY(connection.execute(fmt::format("SELECT c.oid, relname FROM {} ORDER BY 2", kTables)));
-  std::size_t damaged_count = 0;
-  for (const client::Row& table : tables) {
-    // Each table has a snapshot of its own, in which it may have been dropped.
-    const client::Rows problems = TRY(connection.execute(
+  // Each table has a snapshot of its own, in which it may have been dropped.
+  std::future<Result<client::Rows>> problems = std::async(std::launch::async, [&] {
+    return connection.execute(
         fmt::format("SELECT unnest(quorate_verify_table(c.oid::regclass)) FROM {} AND c.oid = {}",
-                    kTables, table.at(0))));
-    for (const client::Row& problem : problems) {
-      fmt::print("{}\n", problem.at(0));
-    }
-    if (problems.empty()) {
-      fmt::print("table \"{}\": consistent\n", table.at(1));
-    } else {
-      ++damaged_count;
+                    kTables, table.at(0)));
+  });
+  while (problems.wait_for(kProgressInterval) == std::future_status::timeout) {
+    print_progress(dsn, table);
+  }
+  return problems.get();
+}
+
+// Moves on from the writer at first_index while writers fail.
+Result<client::Rows> list_problems_on_any_writer(std::span<const std::string> dsns,
+                                                 std::size_t first_index,
+                                                 const client::Row& table) {
+  for (std::size_t try_count = 1;; ++try_count) {
+    Result<client::Rows> problems = list_problems(dsns[first_index++ % dsns.size()], table);
+    if (problems || try_count == dsns.size()) return problems;
+    const ErrorCode code = problems.error()->code;
+    if (code != ErrorCode::kConnectionFailure && code != ErrorCode::kUnavailable &&
+        code != ErrorCode::kAdminShutdown) {
+      return problems;
     }
   }
+}
+
+}  // namespace
+
+Result<void> verify_tables(std::span<const std::string> dsns) {
+  const client::Rows tables =
+      TRY(TRY(open_any_maintenance_session(dsns))
+              .execute(fmt::format("SELECT c.oid, relname FROM {} ORDER BY 2", kTables)));
+  std::vector<std::optional<client::Rows>> results(tables.size());
+  std::mutex mutex;
+  std::size_t printed_count = 0;
+  std::size_t damaged_count = 0;
+  const auto verify_table = [&](int writer_index, std::int64_t table_index) -> Result<void> {
+    client::Rows problems =
+        TRY(list_problems_on_any_writer(dsns, writer_index, tables[table_index]));
+    const std::scoped_lock lock(mutex);
+    if (!problems.empty()) ++damaged_count;
+    if (problems.empty())
+      problems.push_back({fmt::format("table \"{}\": consistent", tables[table_index].at(1))});
+    results[table_index] = std::move(problems);
+    for (; printed_count < tables.size(); ++printed_count) {
+      const std::optional<client::Rows>& lines = results[printed_count];
+      if (!lines) break;
+      for (const client::Row& line : *lines) {
+        fmt::print("{}\n", line.at(0));
+      }
+    }
+    std::fflush(stdout);
+    return {};
+  };
+  TRY(client::run_on_workers(static_cast<int>(dsns.size()), std::ssize(tables), verify_table));
   if (damaged_count > 0) {
     return make_error(ErrorCode::kDataCorrupted,
                       "{} of {} tables are damaged; docs/schema.md describes their repair",

@@ -68,6 +68,19 @@ void add_activity_table(SystemObjects& objects) {
                            {"backend_type", kText, restrict_column(get_backend_type)}});
 }
 
+void add_progress_table(SystemObjects& objects) {
+  using Item = SessionScan;
+  const auto list_scans = [](const StatementContext& context) {
+    return static_cast<const SessionContext&>(context).shared.writer.scans.list_scans();
+  };
+  add_virtual_table<Item>(objects, {12230, "quorate_scan_progress"}, list_scans,
+                          {{"pid", kInt4, &Item::process_id},
+                           {"relid", kOid, &Item::table_id},
+                           {"phase", kText, &Item::phase},
+                           {"done", kInt8, &Item::finished_count},
+                           {"total", kInt8, &Item::total_count}});
+}
+
 struct StatementItem : StatementCounters {
   ObjectId role_id = 0;
   std::string query;
@@ -179,6 +192,7 @@ Result<Value> terminate_backend(StatementContext& statement_context, Arguments a
 
 void add_activity_objects(SystemObjects& objects) {
   add_activity_table(objects);
+  add_progress_table(objects);
   add_statement_table(objects);
   objects.add_function({.name = "pg_stat_statements_reset",
                         .result_type = {kVoid},

@@ -9,6 +9,7 @@
 
 #include "sql/catalog/catalog.h"
 #include "sql/catalog/row_lock.h"
+#include "sql/catalog/scan_task.h"
 #include "sql/catalog/statement_frame.h"
 #include "sql/catalog/table_freezes.h"
 #include "sql/catalog/used_trees.h"
@@ -62,6 +63,15 @@ class StatementContext {
     return true;
   }
 
+  // Calls task in parallel with each index below work.total_count, until one fails or the statement
+  // is interrupted. The workers share the memory of one schema change. Not callable from a task.
+  virtual Result<void> run_scan_tasks(const ScanProgress& work, ScanTask /*task*/) {
+    return make_error(ErrorCode::kInternalError, R"(only a session can start phase "{}")",
+                      work.phase);
+  }
+  // Thread-safe.
+  virtual void report_progress(const ScanProgress& /*progress*/) {}
+
   // For SKIP LOCKED and NOWAIT: locks a row that the transaction has read, until it ends.
   virtual Result<RowLockOutcome> try_lock_row(const TableSchema& /*table*/,
                                               std::string_view /*row_key*/, ReadMode /*mode*/) {
@@ -96,6 +106,12 @@ class StatementContext {
   // One transaction of an online schema change reads this many rows, which keeps its snapshot
   // recent.
   std::size_t rows_per_scan_step = 16384;
+  // A table with at least twice this many rows is indexed, validated and verified in parallel
+  // ranges (see sql/ddl/scan_plan.h).
+  std::size_t rows_per_scan_range = 250'000;
+  // An index build of up to this many ranges takes seconds. It keeps its runs in memory if they
+  // fit, and cannot be resumed.
+  std::size_t max_memory_run_count = 64;
   // A commit locks at most about this many leaves, and freezes the tables that exceed that (see
   // sql/ddl/schema_proposal.h). It is compared with an estimate, so it must be well below the
   // 32,768 pages that a retry can reserve.

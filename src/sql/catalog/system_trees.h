@@ -17,6 +17,8 @@ inline constexpr TreeId kProposalOutcomeTree = get_system_tree(4);
 inline constexpr TreeId kCatalogChangeTree = get_system_tree(5);
 // Always empty. See sql/ddl/schema_proposal.h.
 inline constexpr TreeId kDropGuardTree = get_system_tree(6);
+// See sql/ddl/scan_plan.h.
+inline constexpr TreeId kScanPlanTree = get_system_tree(7);
 // Always empty. See sql/catalog/relation_uses.h.
 inline constexpr std::uint64_t kFirstViewGuardTreeIndex = 512;
 inline constexpr std::uint64_t kViewGuardTreeCount = 256;

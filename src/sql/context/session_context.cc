@@ -1,15 +1,12 @@
 #include "sql/context/session_context.h"
 
-#include <bit>
-#include <boost/endian/conversion.hpp>
-
 #include "sql/catalog/database_locale.h"
+#include "sql/context/parallel_tasks.h"
 #include "sql/plan/privileges.h"
 
 namespace quorate {
 namespace {
 
-constexpr std::uint64_t kIdBlockSize = std::uint64_t{1} << 24U;
 constexpr std::int64_t kMaxUntrackedPollMicroseconds = 500'000;
 
 bool shows_notice(const SettingValues& values, NoticeSeverity severity) {
@@ -43,6 +40,8 @@ SessionContext::SessionContext(SharedState& shared_state, ResultSink& result_sin
   superuser_name = options.superuser_name;
   database_name = options.database_name;
   rows_per_scan_step = options.rows_per_scan_step.value_or(rows_per_scan_step);
+  rows_per_scan_range = options.rows_per_scan_range.value_or(rows_per_scan_range);
+  max_memory_run_count = options.max_memory_run_count.value_or(max_memory_run_count);
   max_locked_leaf_count = options.max_locked_leaf_count.value_or(max_locked_leaf_count);
   writer_slot = shared.transaction_manager.get_writer_epoch().slot;
   evaluation.read_clock = [this, used_timestamp = std::int64_t{0}]() mutable {
@@ -67,19 +66,17 @@ SessionContext::SessionContext(SharedState& shared_state, ResultSink& result_sin
   independent_runner->set_tree_describer(describe_tree);
 }
 
-// No two processes have the same epoch, so ids need no coordination. Each session numbers its ids
-// from a block of its own, so that concurrent inserts land on different leaves.
 UniqueId SessionContext::generate_unique_id() {
-  if (next_id_number_ % kIdBlockSize == 0) {
-    next_id_number_ = shared.writer.id_block_count++ * kIdBlockSize;
-  }
-  const WriterEpoch writer_epoch = shared.transaction_manager.get_writer_epoch();
-  std::array<unsigned char, sizeof(UniqueId)> id{};
-  boost::endian::store_big_u32(id.data(), writer_epoch.epoch);
-  id[sizeof(writer_epoch.epoch)] = writer_epoch.slot;
-  boost::endian::store_big_u64(&id[sizeof(writer_epoch.epoch) + sizeof(writer_epoch.slot)],
-                               next_id_number_++);
-  return std::bit_cast<UniqueId>(id);
+  return id_generator_.generate_id(shared.transaction_manager.get_writer_epoch(),
+                                   shared.writer.id_block_count);
+}
+
+Result<void> SessionContext::run_scan_tasks(const ScanProgress& work, ScanTask task) {
+  return run_parallel_tasks(*this, work, task);
+}
+
+void SessionContext::report_progress(const ScanProgress& progress) {
+  shared.writer.scans.set_progress(this, {progress, process_id});
 }
 
 MemoryLimits SessionContext::get_memory_limits(MemoryUse use) const {

@@ -19,6 +19,7 @@
 #include "sql/context/sql_metrics.h"
 #include "sql/context/table_freezer.h"
 #include "sql/context/transaction_state.h"
+#include "sql/context/unique_id_generator.h"
 #include "sql/context/writer_state.h"
 #include "sql/plan_cache/query_template.h"
 #include "sql/plan_cache/statement_cache.h"
@@ -48,6 +49,8 @@ struct SharedState {
   std::array<std::weak_ptr<PreparedStatementMap>, 128> statement_maps_by_size{};
   // For the cleanup after a session has been destroyed.
   FiberGroup background_fibers{loop, /*stack_bytes=*/std::size_t{256} << 10U};
+  // See parallel_tasks.h. A task evaluates expressions of any depth.
+  FiberGroup task_fibers{loop, /*stack_bytes=*/std::size_t{8} << 20U};
 };
 
 // The state of a session that its statements and functions can use.
@@ -83,6 +86,8 @@ class SessionContext final : public StatementContext {
   Result<bool> wait_for_freeze(const SchemaProposal& proposal, Duration timeout) override {
     return freezer.wait_for_freeze(proposal, timeout);
   }
+  Result<void> run_scan_tasks(const ScanProgress& work, ScanTask task) override;
+  void report_progress(const ScanProgress& progress) override;
   Result<RowLockOutcome> try_lock_row(const TableSchema& table, std::string_view row_key,
                                       ReadMode mode) override;
   [[nodiscard]] ReadMode get_skipping_read_mode() const override;
@@ -150,7 +155,7 @@ class SessionContext final : public StatementContext {
   std::shared_ptr<const Catalog> catalog_;
   std::unique_ptr<SessionLocks> locks_;
   CatalogNameResolver name_resolver_{*this};
-  std::uint64_t next_id_number_ = 0;
+  UniqueIdGenerator id_generator_;
   std::optional<Error> interrupt_;
 };
 

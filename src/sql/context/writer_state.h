@@ -4,12 +4,15 @@
 #include <cstdint>
 
 #include "sql/context/outcome_log.h"
+#include "sql/context/scan_registry.h"
 #include "sql/context/session_registry.h"
 #include "sql/plan_cache/statement_statistics.h"
 #include "sql/spill/memory_pool.h"
 #include "txn/locks/lock_manager.h"
 
 namespace quorate {
+
+struct SharedState;
 
 // What the sessions on all threads of one writer share. Every member is thread-safe, and holds no
 // Value, catalog or plan, because those belong to one thread.
@@ -22,6 +25,9 @@ struct WriterState {
   OutcomeLog outcomes;
   LockManager locks;
   SessionRegistry sessions;
+  ScanRegistry scans;
+  // In the order of their creation. Changes only while no statement runs.
+  std::vector<SharedState*> threads;
   StatementStatistics statement_statistics;
   // The number of blocks of unique ids that sessions have taken.
   std::atomic<std::uint64_t> id_block_count = 0;

@@ -11,6 +11,7 @@
 #include "sql/ddl/namespaces.h"
 #include "sql/ddl/reindex.h"
 #include "sql/ddl/role_commands.h"
+#include "sql/ddl/scan_plan.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/tables.h"
 #include "sql/ddl/types.h"
@@ -23,6 +24,7 @@ Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, const DdlParam
                               StatementContext& context, std::shared_ptr<const Catalog> catalog,
                               bool is_standalone) {
   TRY(check_ddl_privileges(context, statement));
+  const Catalog& old_catalog = *catalog;
   const std::unique_ptr<CatalogEditor> owner =
       TRY(CatalogEditor::create(context, std::move(catalog)));
   CatalogEditor& editor = *owner;
@@ -62,6 +64,12 @@ Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, const DdlParam
   if (editor.has_changed_type_name()) TRY(rebuild_type_name_indexes(editor));
   if (!TRY(read_proposals(*context.transaction)).empty()) {
     editor.get_result().tasks.push_back({.kind = PostCommitTask::Kind::kEraseProposals});
+  }
+  if (std::ranges::any_of(context.used_trees.get_altered_table_ids(), [&](ObjectId id) {
+        const auto* table = old_catalog.find_object<TableSchema>(id);
+        return table != nullptr && may_have_scan_plan(*table);
+      })) {
+    editor.get_result().tasks.push_back({.kind = PostCommitTask::Kind::kEraseScanPlans});
   }
   return editor.take_result();
 }

@@ -31,6 +31,8 @@ struct PostCommitTask {
     kPropagateForeignKey,
     // Removes the schema proposals of writers that have died.
     kEraseProposals,
+    // Removes the plans of index builds and validations that can no longer be resumed.
+    kEraseScanPlans,
     kEraseSequenceCounter,
   };
 

@@ -16,10 +16,6 @@ namespace quorate {
 Result<void> fill_index(StatementContext& context, const TableSchema& table,
                         const IndexSchema& index, ReadMode mode);
 
-// Returns the error for a new unique index in which row has the key of another row.
-Result<void> report_duplicate(StatementContext& context, const TableSchema& table,
-                              const IndexSchema& index, std::span<const Value> row);
-
 // Builds an index while other transactions write its table, in three stages:
 //
 //   1. load_entries fills the index from a snapshot. No other transaction uses the index yet.

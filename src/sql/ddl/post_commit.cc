@@ -6,13 +6,16 @@
 #include <array>
 
 #include "base/check.h"
+#include "sql/binder/index_time_zones.h"
 #include "sql/catalog/system_trees.h"
 #include "sql/ddl/catalog_editor.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/index_build.h"
+#include "sql/ddl/ranged_index_build.h"
 #include "sql/ddl/reindex.h"
 #include "sql/ddl/schema_proposal.h"
+#include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_scan.h"
 #include "sql/table/foreign_key.h"
 #include "txn/conflict_error.h"
@@ -41,18 +44,14 @@ class ConstraintTask {
   // Makes the entries complete, but not yet readable.
   Result<void> build_index() {
     OnlineIndexBuild build(context_);
-    TRY(run_step([&](CatalogEditor&, TableSchema& table) {
-      return build.load_entries(table, *table.find_index(constraint_.id));
+    ScanPlan plan;
+    TRY(run_index_step([&](const TableSchema& table, const IndexSchema& index) -> Result<void> {
+      plan = TRY(open_plan(table));
+      return plan.empty() ? build.load_entries(table, index) : Result<void>();
     }));
-    TRY(run_step([&](CatalogEditor& editor, TableSchema& table) {
-      std::ranges::find(table.indexes, constraint_.id, &IndexSchema::id)->is_maintained = true;
-      return editor.put_object(table);
-    }));
-    return build.repair_entries([&](OnlineIndexBuild::Step step) {
-      return run_step([&](CatalogEditor&, TableSchema& table) {
-        return step(table, *table.find_index(constraint_.id));
-      });
-    });
+    if (!plan.empty()) return build_index_in_ranges(std::move(plan));
+    TRY(mark_maintained());
+    return build.repair_entries([&](OnlineIndexBuild::Step step) { return run_index_step(step); });
   }
 
   Result<void> create_index() {
@@ -61,14 +60,22 @@ class ConstraintTask {
         [&](CatalogEditor& editor, TableSchema& table) { return mark_complete(editor, table); });
   }
 
-  // The index stays in use until its copy is complete.
+  // The index stays in use until its copy is complete. A build that can be resumed needs no copy.
   Result<void> rebuild_index() {
-    ConstraintTask copy = *this;
+    std::optional<ObjectId> copy_id;
     TRY(run_step([&](CatalogEditor& editor, TableSchema& table) -> Result<void> {
-      copy.constraint_.id = TRY(add_index_copy(editor, table, constraint_.id));
+      copy_id.reset();
+      const ScanPlan plan = TRY(read_scan_plan(*context_.transaction, table, constraint_.id));
+      if (plan.empty() || plan.front().is_private ||
+          !TRY(has_current_time_zones(*context_.catalog, table,
+                                      *table.find_index(constraint_.id)))) {
+        copy_id = TRY(add_index_copy(editor, table, constraint_.id));
+      }
       return {};
     }));
-    return copy.drop_on_failure(copy.replace_index(constraint_.id));
+    if (!copy_id) return create_index();
+    const ObjectId index_id = std::exchange(constraint_.id, *copy_id);
+    return drop_on_failure(replace_index(index_id));
   }
 
   // Checks the existing rows. A rewrite changes rows without checking an incomplete constraint, so
@@ -80,24 +87,30 @@ class ConstraintTask {
       bool is_complete = false;
     };
     for (Progress progress, next; !progress.is_complete; progress = next) {
+      ScanPlan plan;
       TRY(run_step([&](CatalogEditor& editor, TableSchema& table) -> Result<void> {
+        plan.clear();
         const ScannedTrees trees = list_scanned_trees(table);
         next = trees == progress.trees ? progress : Progress{.trees = trees};
         if (!next.first_key) {
           next.is_complete = true;
           return mark_complete(editor, table);
         }
-        ScanExtent extent{.first_key = *next.first_key};
-        // Every update evaluates a CHECK constraint, but one that only moves a row to another key
-        // does not check its foreign keys. So those must be validated at one snapshot.
-        if (find_foreign_key(table) == nullptr) extent.row_limit = context_.rows_per_scan_step;
-        next.first_key =
-            TRY(validate_rows(context_, table, constraint_.id, ReadMode::kSnapshot, extent));
+        if (find_foreign_key(table) != nullptr) {
+          next.first_key.reset();
+          return validate_foreign_key(table);
+        }
+        if (next.first_key->empty() && TRY(is_immutable(table))) plan = TRY(open_plan(table));
+        next.first_key = plan.empty() ? TRY(validate_next_rows(table, {.begin = *next.first_key}))
+                                      : std::nullopt;
         return {};
       }));
+      TRY(validate_ranges(plan));
     }
     return {};
   }
+
+  [[nodiscard]] bool has_used_plan() const { return has_used_plan_; }
 
   Result<void> drop_on_failure(Result<void> result) {
     if (result) return {};
@@ -127,6 +140,88 @@ class ConstraintTask {
   }
 
  private:
+  // Reads no member that changes while tasks run.
+  [[nodiscard]] ConstraintTask bind_worker(const TaskWorker& worker) const {
+    return {constraint_, manager_, worker.runner, worker.catalogs, worker.context};
+  }
+
+  Result<ScanPlan> open_plan(const TableSchema& table) {
+    ScanPlan plan = TRY(open_scan_plan(context_, table, constraint_.id));
+    has_used_plan_ |= !plan.empty();
+    return plan;
+  }
+
+  Result<void> build_index_in_ranges(ScanPlan plan) {
+    const auto commit_step = [&](const TaskWorker& worker, OnlineIndexBuild::Step step) {
+      return bind_worker(worker).run_index_step(step);
+    };
+    RangedIndexBuild build({context_, runner_, catalogs_}, std::move(plan), commit_step);
+    TRY(build.sort_ranges());
+    TRY(build.merge_runs());
+    // A resumed build repeats this, because its predecessor may not have waited for every writer.
+    TRY(mark_maintained());
+    return build.repair_ranges();
+  }
+
+  Result<void> mark_maintained() {
+    return run_step([&](CatalogEditor& editor, TableSchema& table) {
+      std::ranges::find(table.indexes, constraint_.id, &IndexSchema::id)->is_maintained = true;
+      return editor.put_object(table);
+    });
+  }
+
+  Result<bool> is_immutable(const TableSchema& table) {
+    const auto check = std::ranges::find(table.checks, constraint_.id, &CheckConstraint::id);
+    return is_check_immutable(context_, table, check->sql);
+  }
+
+  Result<NextKey> validate_next_rows(const TableSchema& table, KeyRange keys) {
+    return validate_rows(context_, table, constraint_.id, ReadMode::kSnapshot,
+                         {std::move(keys.begin), std::move(keys.end), context_.rows_per_scan_step});
+  }
+
+  [[nodiscard]] ScanProgress describe_validation(std::size_t range_count) const {
+    return {
+        .table_id = constraint_.table_id, .phase = "validating ranges", .total_count = range_count};
+  }
+
+  Result<void> validate_ranges(const ScanPlan& plan) {
+    return context_.run_scan_tasks(
+        describe_validation(plan.size()), [&](const TaskWorker& worker, std::size_t index) {
+          return plan[index].is_finished ? Result<void>()
+                                         : bind_worker(worker).validate_range(plan[index]);
+        });
+  }
+
+  Result<void> validate_range(const PlannedRange& range) {
+    for (NextKey key = range.keys.begin, next_key; key; key = next_key) {
+      TRY(run_step([&](CatalogEditor&, TableSchema& table) -> Result<void> {
+        // A rewrite can make the condition mutable, and validate_constraint starts again after it.
+        const bool is_rewritten = table.get_clustered_index().tree != range.plan_id.tree;
+        next_key =
+            is_rewritten ? std::nullopt : TRY(validate_next_rows(table, {*key, range.keys.end}));
+        return {};
+      }));
+    }
+    return finish_range(runner_, range);
+  }
+
+  // Every update evaluates a CHECK constraint, but one that only moves a row to another key does
+  // not check its foreign keys. So all their ranges must be validated at one snapshot.
+  Result<void> validate_foreign_key(const TableSchema& table) {
+    const std::vector<KeyRange> ranges =
+        TRY(partition_tree(context_, table.get_clustered_index().tree));
+    const auto validate_keys = [&](StatementContext& context, const TableSchema& child,
+                                   std::size_t index) -> Result<void> {
+      TRY(validate_rows(context, child, constraint_.id, ReadMode::kSnapshot,
+                        {.first_key = ranges[index].begin, .end_key = ranges[index].end}));
+      return {};
+    };
+    if (ranges.size() == 1) return validate_keys(context_, table, 0);
+    return run_tasks_at_snapshot(context_, *context_.transaction->export_snapshot(),
+                                 describe_validation(ranges.size()), validate_keys);
+  }
+
   // The copy takes the old tree, which so stays maintained until no writer reads it.
   Result<void> replace_index(ObjectId index_id) {
     TRY(build_index());
@@ -161,6 +256,12 @@ class ConstraintTask {
             key == nullptr ? TreeId::kNone : get_parent_index(*context_.catalog, *key).index->tree};
   }
 
+  Result<void> run_index_step(OnlineIndexBuild::Step step) {
+    return run_step([&](CatalogEditor&, TableSchema& table) {
+      return step(table, *table.find_index(constraint_.id));
+    });
+  }
+
   // Commits step, which gets a copy of the table.
   Result<void> run_step(absl::FunctionRef<Result<void>(CatalogEditor&, TableSchema&)> step) {
     return runner_.run_one_shot({}, [&](Transaction& transaction) -> Result<void> {
@@ -185,14 +286,21 @@ class ConstraintTask {
   StatementContext& context_;
   // A step has found that another statement has dropped the object.
   bool is_missing_ = false;
+  bool has_used_plan_ = false;
 };
 
-}  // namespace
+// Neither a cancellation nor a timeout of the statement reaches a new runner.
+void erase_scan_plans(TransactionManager& manager, CatalogCache& catalogs) {
+  log_failure(
+      "erase a scan plan",
+      manager.create_runner()->run_one_shot({}, [&](Transaction& transaction) -> Result<void> {
+        const std::shared_ptr<const Catalog> catalog = TRY(catalogs.get_catalog(transaction));
+        return erase_obsolete_plans(transaction, *catalog);
+      }));
+}
 
-Result<void> run_post_commit_task(const PostCommitTask& task, TransactionManager& manager,
-                                  TransactionRunner& runner, CatalogCache& catalogs,
-                                  StatementContext& context) {
-  ConstraintTask constraint(task.constraint, manager, runner, catalogs, context);
+Result<void> dispatch_task(const PostCommitTask& task, ConstraintTask& constraint,
+                           TransactionManager& manager, TransactionRunner& runner) {
   switch (task.kind) {
     case PostCommitTask::Kind::kBuildIndex:
       return constraint.drop_on_failure(constraint.create_index());
@@ -208,6 +316,8 @@ Result<void> run_post_commit_task(const PostCommitTask& task, TransactionManager
     case PostCommitTask::Kind::kEraseProposals:
       erase_proposals(manager, {});
       break;
+    case PostCommitTask::Kind::kEraseScanPlans:
+      break;
     case PostCommitTask::Kind::kEraseSequenceCounter:
       // Not done by the schema change itself, which would conflict with its own calls of nextval.
       log_failure(
@@ -220,6 +330,19 @@ Result<void> run_post_commit_task(const PostCommitTask& task, TransactionManager
       break;
   }
   return {};
+}
+
+}  // namespace
+
+Result<void> run_post_commit_task(const PostCommitTask& task, TransactionManager& manager,
+                                  TransactionRunner& runner, CatalogCache& catalogs,
+                                  StatementContext& context) {
+  ConstraintTask constraint(task.constraint, manager, runner, catalogs, context);
+  Result<void> result = dispatch_task(task, constraint, manager, runner);
+  if (task.kind == PostCommitTask::Kind::kEraseScanPlans || constraint.has_used_plan()) {
+    erase_scan_plans(manager, catalogs);
+  }
+  return result;
 }
 
 }  // namespace quorate

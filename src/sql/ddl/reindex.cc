@@ -25,7 +25,7 @@ Result<bool> salvage_damaged_trees(CatalogEditor& editor, TableSchema& table) {
   Transaction& transaction = editor.get_transaction();
   bool is_salvaged = false;
   for (TreeId* tree : {&table.indexes.front().tree, &table.overflow_tree}) {
-    const Result<void> result = transaction.verify_tree(*tree);
+    const Result<void> result = transaction.verify_tree(*tree, {});
     if (result) continue;
     if (result.error()->code != ErrorCode::kDataCorrupted) return Failure(result.error());
     editor.add_notice(ErrorCode::kDataCorrupted, R"(rebuilding a tree of table "{}": {})",

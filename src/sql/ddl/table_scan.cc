@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "sql/ddl/index_build.h"
+#include "sql/ddl/index_entries.h"
 #include "sql/spill/record_sorter.h"
 #include "sql/table/foreign_key.h"
 #include "sql/table/index_key.h"
@@ -82,8 +83,9 @@ Result<NextKey> scan_table(StatementContext& context, const TableSchema& table,
                            std::span<const std::uint16_t> column_indexes, ReadMode mode,
                            RowVisitor visit, const ScanExtent& extent) {
   const RowDecoder decoder(table, make_column_mask(table, column_indexes));
-  const std::unique_ptr<Cursor> cursor = context.transaction->scan(
-      table.get_clustered_index().tree, {.begin = extent.first_key}, ScanDirection::kForward, mode);
+  const std::unique_ptr<Cursor> cursor =
+      context.transaction->scan(table.get_clustered_index().tree,
+                                {extent.first_key, extent.end_key}, ScanDirection::kForward, mode);
   std::vector<Value> row;
   for (std::size_t row_count = 0; TRY(cursor->advance()); ++row_count) {
     if (row_count == extent.row_limit) return std::string(cursor->get_key());

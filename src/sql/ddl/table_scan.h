@@ -21,13 +21,14 @@
 
 namespace quorate {
 
-// The first row_limit rows whose keys are at least first_key.
+// The first row_limit rows whose keys are at least first_key, and below end_key if that is present.
 struct ScanExtent {
   std::string first_key;
+  std::optional<std::string> end_key;
   std::size_t row_limit = std::numeric_limits<std::size_t>::max();
 };
 
-// The first_key that continues a scan, or nullopt if it reached the end of the table.
+// The first_key that continues a scan, or nullopt if it reached the end of its keys.
 using NextKey = std::optional<std::string>;
 
 using RowVisitor = absl::FunctionRef<Result<void>(std::string_view row_key, std::vector<Value>&)>;

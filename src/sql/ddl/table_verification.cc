@@ -3,7 +3,10 @@
 #include <algorithm>
 #include <map>
 
+#include "base/mutex.h"
 #include "sql/binder/index_time_zones.h"
+#include "sql/ddl/entry_digest.h"
+#include "sql/ddl/scan_plan.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/plan/privileges.h"
 #include "sql/spill/record_sorter.h"
@@ -13,6 +16,7 @@
 #include "sql/table/index_key.h"
 #include "sql/table/index_shards.h"
 #include "sql/table/overflow.h"
+#include "txn/sharded_trees.h"
 #include "types/key_encoding.h"
 
 namespace quorate {
@@ -22,12 +26,41 @@ bool is_damage(const Error& error) {
   return error->code == ErrorCode::kDataCorrupted || is_row_error(error);
 }
 
-std::unique_ptr<Cursor> scan_tree(StatementContext& context, TreeId tree) {
-  return context.transaction->scan(tree, {}, ScanDirection::kForward, ReadMode::kSnapshot);
+// A search that reaches a freed page, as of a damaged parent table, reports a dropped tree.
+bool is_tree_damage(const Error& error) {
+  return is_damage(error) || error->code == ErrorCode::kUndefinedObject;
+}
+
+std::unique_ptr<Cursor> scan_tree(StatementContext& context, TreeId tree, KeyRange keys = {}) {
+  return context.transaction->scan(tree, std::move(keys), ScanDirection::kForward,
+                                   ReadMode::kSnapshot);
+}
+
+// Like partition_tree, but a damaged tree gets one range.
+Result<std::vector<KeyRange>> partition_unverified_tree(StatementContext& context, TreeId tree) {
+  Result<std::vector<KeyRange>> ranges = partition_tree(context, tree);
+  if (!ranges && is_tree_damage(ranges.error())) return std::vector<KeyRange>(1);
+  return ranges;
+}
+
+// Returns ranges for scan_index.
+Result<std::vector<KeyRange>> partition_index(StatementContext& context, const IndexSchema& index) {
+  std::vector<KeyRange> ranges = TRY(partition_tree(context, index.tree));
+  if (!index.is_sharded) return ranges;
+  for (KeyRange& range : std::span(ranges).subspan(1)) {
+    range.begin = std::string(get_logical_key(range.begin));
+  }
+  std::ranges::sort(ranges, {}, &KeyRange::begin);
+  for (std::size_t position = 1; position < ranges.size(); ++position) {
+    ranges[position - 1].end = ranges[position].begin;
+  }
+  ranges.back().end.reset();
+  return ranges;
 }
 
 // Reads the rows once, sorts the entries that all indexes should have, and merges those with the
-// stored ones.
+// stored ones. A large table is first compared by digests, in parallel ranges. It is read again
+// only if that finds a problem, and only the entries whose digests differ are sorted.
 class TableVerifier {
  public:
   TableVerifier(StatementContext& context, const TableSchema& table)
@@ -38,14 +71,11 @@ class TableVerifier {
         row_(table.columns.size()) {}
 
   Result<std::vector<std::string>> list_problems() {
+    snapshot_ = context_.transaction->export_snapshot();
     const bool has_rows = TRY(verify_structure(table_.get_clustered_index().tree, "the rows"));
     if (TRY(verify_structure(table_.overflow_tree, "the overflow values")) && has_rows) {
-      // A search that reaches a freed page, as of a damaged parent table, reports a dropped tree.
       const Result<void> result = verify_contents();
-      if (!result && !is_damage(result.error()) &&
-          result.error()->code != ErrorCode::kUndefinedObject) {
-        return Failure(result.error());
-      }
+      if (!result && !is_tree_damage(result.error())) return Failure(result.error());
       if (!result) TRY(add_problem("the verification is incomplete: " + result.error()->message));
     }
     std::vector<std::string> lines;
@@ -63,6 +93,8 @@ class TableVerifier {
     IndexEncoder encoder;
     // Starts the keys of its entries in sorter_.
     std::string prefix;
+    // Null if the index has none in digests_.
+    EntryDigest* digest = nullptr;
   };
 
   struct Problem {
@@ -70,9 +102,123 @@ class TableVerifier {
     std::string example;
   };
 
+  struct TreeRange {
+    TreeId tree = TreeId::kNone;
+    KeyRange keys;
+  };
+
+  Result<void> verify_links(TreeId tree) {
+    // Each part reads all internal pages.
+    constexpr std::size_t kMaxPartCount = 12;
+    const std::size_t part_count =
+        snapshot_ ? std::min(TRY(partition_unverified_tree(context_, tree)).size(), kMaxPartCount)
+                  : 1;
+    if (part_count == 1) return context_.transaction->verify_tree(tree, {});
+    return run_tasks_at_snapshot(
+        context_, *snapshot_,
+        {.table_id = table_.id, .phase = "verifying links", .total_count = part_count},
+        [&](StatementContext& context, const TableSchema&, std::size_t index) {
+          return context.transaction->verify_tree(tree, {index, part_count});
+        });
+  }
+
+  // Returns nothing for a table that is read in one pass.
+  Result<std::vector<TreeRange>> list_ranges() {
+    std::vector<TreeRange> ranges;
+    const auto add_ranges = [&](TreeId tree, std::vector<KeyRange> partition) {
+      for (KeyRange& keys : partition) {
+        ranges.push_back({tree, std::move(keys)});
+      }
+    };
+    if (!snapshot_) return ranges;
+    const TreeId row_tree = table_.get_clustered_index().tree;
+    add_ranges(row_tree, TRY(partition_tree(context_, row_tree)));
+    if (ranges.size() == 1) return std::vector<TreeRange>();
+    add_ranges(table_.overflow_tree, TRY(partition_tree(context_, table_.overflow_tree)));
+    for (const SecondaryIndex& index : indexes_) {
+      add_ranges(index.schema->tree, TRY(partition_index(context_, *index.schema)));
+    }
+    return ranges;
+  }
+
+  // Sets digests_. Returns true if the contents have no problem.
+  Result<bool> try_verify_in_parallel() {
+    const std::vector<TreeRange> ranges = TRY(list_ranges());
+    if (ranges.empty()) return false;
+    std::vector<ObjectId> object_ids;
+    object_ids.reserve(indexes_.size() + checks_.size());
+    for (const SecondaryIndex& index : indexes_) {
+      object_ids.push_back(index.schema->id);
+    }
+    for (const auto& [check, condition] : checks_) {
+      object_ids.push_back(check->id);
+    }
+    Mutex mutex;
+    bool has_problem = false;
+    const Result<void> result = run_tasks_at_snapshot(
+        context_, *snapshot_,
+        {.table_id = table_.id, .phase = "verifying ranges", .total_count = ranges.size()},
+        [&](StatementContext& context, const TableSchema& table,
+            std::size_t index) -> Result<void> {
+          TableVerifier verifier(context, table);
+          TRY(verifier.digest_range(object_ids, ranges[index]));
+          const MutexLock lock(mutex);
+          has_problem |= !verifier.problems_.empty();
+          for (const auto& [tree, digest] : verifier.digests_) {
+            digests_[tree].add_digest(digest);
+          }
+          return {};
+        });
+    if (!result && !is_tree_damage(result.error())) return Failure(result.error());
+    if (!result) digests_.clear();
+    return result && !has_problem && std::ranges::none_of(digests_, [](const auto& entry) {
+             return entry.second.has_difference();
+           });
+  }
+
+  // object_ids are the indexes and CHECK constraints to verify.
+  Result<void> digest_range(std::span<const ObjectId> object_ids, const TreeRange& range) {
+    const auto index = std::ranges::find(table_.indexes, range.tree, &IndexSchema::tree);
+    if (index == table_.indexes.begin()) return digest_rows(object_ids, range.keys);
+    const std::unique_ptr<Cursor> entries =
+        index == table_.indexes.end() ? scan_tree(context_, range.tree, range.keys)
+                                      : scan_index(*context_.transaction, *index, range.keys,
+                                                   ScanDirection::kForward, ReadMode::kSnapshot);
+    for (EntryDigest& digest = digests_[range.tree]; TRY(entries->advance());) {
+      digest.add_stored_entry(entries->get_key(),
+                              range.tree == table_.overflow_tree ? "" : entries->get_value());
+    }
+    return {};
+  }
+
+  Result<void> digest_rows(std::span<const ObjectId> object_ids, const KeyRange& keys) {
+    for (const ObjectId id : object_ids) {
+      if (const IndexSchema* index = table_.find_index(id)) {
+        indexes_.push_back({index, IndexEncoder(table_, *index), {}, &digests_[index->tree]});
+      } else {
+        TRY(add_check(*std::ranges::find(table_.checks, id, &CheckConstraint::id)));
+      }
+    }
+    EntryDigest& chunks = digests_[table_.overflow_tree];
+    const std::unique_ptr<Cursor> rows =
+        scan_tree(context_, table_.get_clustered_index().tree, keys);
+    while (TRY(rows->advance())) {
+      TRY(verify_row({rows->get_key(), rows->get_value()},
+                     [&](const SecondaryIndex& index, std::string_view value) {
+                       index.digest->add_expected_entry(key_, value);
+                       return Result<void>();
+                     }));
+      TRY(visit_overflow_chunks(context_, table_, rows->get_value(), [&](std::string_view key) {
+        chunks.add_expected_entry(key, "");
+        return Result<void>();
+      }));
+    }
+    return {};
+  }
+
   // Returns whether tree is intact.
   Result<bool> verify_structure(TreeId tree, std::string_view contents) {
-    const Result<void> result = context_.transaction->verify_tree(tree);
+    const Result<void> result = verify_links(tree);
     if (result) return true;
     if (!is_damage(result.error())) return Failure(result.error());
     TRY(add_problem(
@@ -124,15 +270,27 @@ class TableVerifier {
       TRY(verify_relation_names(bind_default(context_, column).map([](const RowExpression&) {}),
                                 fmt::format(R"(the default of column "{}")", column.name)));
     }
+    return TRY(try_verify_in_parallel()) ? Result<void>() : compare_sorted_entries();
+  }
+
+  Result<void> compare_sorted_entries() {
+    for (SecondaryIndex& index : indexes_) {
+      if (!digests_.empty()) index.digest = &digests_.at(index.schema->tree);
+    }
+    const auto sort_entry = [&](const SecondaryIndex& index, std::string_view value) {
+      if (!may_differ(index, key_)) return Result<void>();
+      return sorter_.add_record(*context_.transaction, {key_.insert(0, index.prefix), value});
+    };
     const std::unique_ptr<Cursor> rows = scan_tree(context_, table_.get_clustered_index().tree);
     while (TRY(rows->advance())) {
-      TRY(verify_row({rows->get_key(), rows->get_value()}));
+      TRY(verify_row({rows->get_key(), rows->get_value()}, sort_entry));
     }
     TRY(sorter_.sort_records(*context_.transaction));
     has_expected_entry_ = TRY(sorter_.advance());
     for (const SecondaryIndex& index : indexes_) {
       TRY(compare_entries(index));
     }
+    if (!digests_.empty() && !digests_.at(table_.overflow_tree).has_difference()) return {};
     return count_chunk_references(context_, table_, [&](std::string_view, std::uint64_t count) {
       if (count == 1) return Result<void>();
       return add_problem(count == 0 ? "overflow chunks belong to no row"
@@ -153,15 +311,22 @@ class TableVerifier {
     return {};
   }
 
-  Result<void> verify_row(StoredRow stored_row) {
+  static bool may_differ(const SecondaryIndex& index, std::string_view key) {
+    return index.digest == nullptr || index.digest->has_difference(key);
+  }
+
+  // Calls visit_entry with each index and the value of its entry, whose key is in key_.
+  Result<void> verify_row(
+      StoredRow stored_row,
+      absl::FunctionRef<Result<void>(const SecondaryIndex&, std::string_view)> visit_entry) {
     if (TRY(decode_row(stored_row))) TRY(verify_constraints(stored_row.key));
-    for (auto& [index, encoder, prefix] : indexes_) {
-      const auto entry = encoder.encode_entry(context_, row_, stored_row.key, key_);
+    for (SecondaryIndex& index : indexes_) {
+      const auto entry = index.encoder.encode_entry(context_, row_, stored_row.key, key_);
       if (!entry && is_damage(entry.error())) {
-        TRY(add_problem(fmt::format(R"(an expression of index "{}" fails)", index->name),
+        TRY(add_problem(fmt::format(R"(an expression of index "{}" fails)", index.schema->name),
                         stored_row.key));
       } else if (const std::optional<std::string_view> value = TRY(entry)) {
-        TRY(sorter_.add_record(*context_.transaction, {key_.insert(0, prefix), *value}));
+        TRY(visit_entry(index, *value));
       }
     }
     return {};
@@ -236,7 +401,8 @@ class TableVerifier {
     for (auto expected = get_expected_entry(index); expected || has_stored;
          expected = get_expected_entry(index)) {
       if (!expected || (has_stored && stored->get_key() < expected->key)) {
-        TRY(add_index_problem("has entries that match no row"));
+        if (may_differ(index, stored->get_key()))
+          TRY(add_index_problem("has entries that match no row"));
         has_stored = TRY(stored->advance());
         continue;
       }
@@ -257,6 +423,10 @@ class TableVerifier {
   StatementContext& context_;
   const TableSchema& table_;
   RowDecoder decoder_;
+  // Null if the transaction has writes, which no other fiber can read.
+  std::shared_ptr<const OpenSnapshot> snapshot_;
+  // Of the indexes and the overflow values.
+  std::map<TreeId, EntryDigest> digests_;
   std::vector<SecondaryIndex> indexes_;
   std::vector<std::pair<const CheckConstraint*, RowExpression>> checks_;
   MemoryLimits limits_;

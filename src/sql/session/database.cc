@@ -25,6 +25,7 @@ Database::Database(EventLoop& loop, TransactionManager& transaction_manager,
     : writer_state_(std::move(writer_state)),
       state_(std::make_unique<SharedState>(loop, transaction_manager, temporary_storage,
                                            *writer_state_)) {
+  writer_state_->threads.push_back(state_.get());
   state_->clock_step_delay.sample_clock(loop);
   add_system_catalog(state_->system_objects);
   add_monitoring_tables(state_->system_objects, transaction_manager);
@@ -35,7 +36,9 @@ Database::Database(EventLoop& loop, TransactionManager& transaction_manager,
   add_verification_functions(state_->system_objects);
 }
 
-Database::~Database() = default;
+Database::~Database() {
+  std::erase(writer_state_->threads, state_.get());
+}
 
 EventLoop& Database::get_loop() const {
   return state_->loop;

@@ -33,6 +33,10 @@ struct SessionOptions {
   std::vector<SettingValue> settings;
   // Overrides that of StatementContext, so that a small table can take many steps.
   std::optional<std::size_t> rows_per_scan_step;
+  // Overrides that of StatementContext, so that a small table can have many ranges.
+  std::optional<std::size_t> rows_per_scan_range;
+  // Overrides that of StatementContext, so that a small index build can be resumed.
+  std::optional<std::size_t> max_memory_run_count;
   // Overrides that of StatementContext, so that a small table can be frozen.
   std::optional<std::size_t> max_locked_leaf_count;
 };

@@ -4,6 +4,7 @@
 #include "btree/search.h"
 #include "btree/sorted_update.h"
 #include "btree/tree_cursor.h"
+#include "btree/tree_partition.h"
 #include "btree/tree_verification.h"
 #include "btree/update.h"
 #include "txn/internal_trees.h"
@@ -316,10 +317,29 @@ Result<TreeId> PageTransaction::create_tree() {
   return tree;
 }
 
-Result<void> PageTransaction::verify_tree(TreeId tree) {
+Result<void> PageTransaction::verify_tree(TreeId tree, TreePart part) {
   TRY(begin_operation(tree));
-  return verify_tree_structure(*this, tree,
+  return verify_tree_structure(*this, tree, part,
                                [&](const PageHandle&) { return check_for_interrupt(); });
+}
+
+Result<std::vector<std::string>> PageTransaction::list_partition_keys(TreeId tree,
+                                                                      std::size_t range_count) {
+  TRY(begin_operation(tree));
+  return quorate::list_partition_keys(*this, tree, range_count);
+}
+
+Result<void> PageTransaction::append_entries(TreeId tree, std::span<const std::string_view> keys,
+                                             std::span<const std::string_view> values) {
+  return restructure(tree, [&](PageSource& source) -> Result<void> {
+    // A transaction that writes the root posts its own separators.
+    if (!spiller_.is_private(tree)) edit_page(TRY(read_page(tree)));
+    return append_sorted_entries(source, tree, keys, values);
+  });
+}
+
+std::shared_ptr<const OpenSnapshot> PageTransaction::export_snapshot() {
+  return has_pages() ? nullptr : std::make_shared<OpenSnapshot>(view_.get_start());
 }
 
 Result<TreeId> PageTransaction::salvage_tree(TreeId tree) {

@@ -96,7 +96,12 @@ class PageTransaction final : public Transaction, private PageSource {
     return guards_.arm_guards(*this);
   }
   Result<TreeId> create_tree() override;
-  Result<void> verify_tree(TreeId tree) override;
+  Result<void> verify_tree(TreeId tree, TreePart part) override;
+  Result<std::vector<std::string>> list_partition_keys(TreeId tree,
+                                                       std::size_t range_count) override;
+  Result<void> append_entries(TreeId tree, std::span<const std::string_view> keys,
+                              std::span<const std::string_view> values) override;
+  std::shared_ptr<const OpenSnapshot> export_snapshot() override;
   Result<TreeId> salvage_tree(TreeId tree) override;
   Result<void> drop_tree(TreeId tree) override;
   SavepointId create_savepoint() override;

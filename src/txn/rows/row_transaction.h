@@ -90,7 +90,21 @@ class RowTransaction final : public Transaction {
     pages_->set_writes_hidden(write_count.has_value());
   }
   Result<TreeId> create_tree() override;
-  Result<void> verify_tree(TreeId tree) override { return pages_->verify_tree(tree); }
+  Result<void> verify_tree(TreeId tree, TreePart part) override {
+    return pages_->verify_tree(tree, part);
+  }
+  Result<std::vector<std::string>> list_partition_keys(TreeId tree,
+                                                       std::size_t range_count) override {
+    return pages_->list_partition_keys(tree, range_count);
+  }
+  Result<void> append_entries(TreeId tree, std::span<const std::string_view> keys,
+                              std::span<const std::string_view> values) override {
+    TRY(stop_buffering());
+    return pages_->append_entries(tree, keys, values);
+  }
+  std::shared_ptr<const OpenSnapshot> export_snapshot() override {
+    return has_buffered_work() ? nullptr : pages_->export_snapshot();
+  }
   Result<TreeId> salvage_tree(TreeId tree) override;
   Result<void> drop_tree(TreeId tree) override;
   SavepointId create_savepoint() override;

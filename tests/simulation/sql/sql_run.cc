@@ -79,6 +79,10 @@ class SqlRun {
     SqlWriter& writer = get_sql_writer(process);
     writer.sessions.spawn([&, result = client.result, script = std::move(script)] {
       SessionOptions options = {.user_name = "quorate", .rows_per_scan_step = rows_per_scan_step_};
+      // Two of three clients divide the items into ranges, and one of those stores all index runs.
+      if (client.state.index % 3 != 2)
+        options.rows_per_scan_range = rows_per_scan_step_ + dataset_.item_count / 16;
+      if (client.state.index % 3 == 0) options.max_memory_run_count = 0;
       // Every other client freezes tables instead of locking them.
       if (workload_.draws_transaction_limits && client.state.index % 2 == 1)
         options.max_locked_leaf_count = 1;

@@ -33,7 +33,12 @@ class TableVerificationTest : public SessionFixture {
   }
 
   Transcript list_problems() {
-    return peer_.select_rows("SELECT unnest(quorate_verify_table('t'))");
+    constexpr std::string_view kQuery = "SELECT unnest(quorate_verify_table('t'))";
+    Transcript problems = peer_.select_rows(kQuery);
+    const auto ranged_session =
+        TestSession::connect(peer_database_, {.user_name = "quorate", .rows_per_scan_range = 1});
+    EXPECT_EQ(ranged_session.value()->select_rows(kQuery), problems);
+    return problems;
   }
 
   void run_transaction(TransactionRunner::Body body) {

@@ -72,8 +72,25 @@ class BlockingTransaction final : public Transaction, public TransactionWrapper 
     return caller_.run_call([&] { return target_.estimate_leaf_count(tree, range); });
   }
 
-  Result<void> verify_tree(TreeId tree) override {
-    return run_operation([&] { return target_.verify_tree(tree); });
+  Result<void> verify_tree(TreeId tree, TreePart part) override {
+    return run_operation([&] { return target_.verify_tree(tree, part); });
+  }
+
+  Result<std::vector<std::string>> list_partition_keys(TreeId tree,
+                                                       std::size_t range_count) override {
+    return run_operation([&] { return target_.list_partition_keys(tree, range_count); });
+  }
+
+  Result<void> append_entries(TreeId tree, std::span<const std::string_view> keys,
+                              std::span<const std::string_view> values) override {
+    for (const std::string_view key : keys) {
+      record_write(tree, key);
+    }
+    return run_operation([&] { return target_.append_entries(tree, keys, values); });
+  }
+
+  std::shared_ptr<const OpenSnapshot> export_snapshot() override {
+    return target_.export_snapshot();
   }
 
   Result<TreeId> salvage_tree(TreeId tree) override {

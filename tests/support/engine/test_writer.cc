@@ -45,6 +45,11 @@ class BlockingRunner final : public TransactionRunner {
     return {};
   }
 
+  std::unique_ptr<Transaction> import_snapshot(const OpenSnapshot& snapshot) override {
+    return std::make_unique<BlockingTransaction>(writer_, caller_,
+                                                 target_->import_snapshot(snapshot));
+  }
+
   void release_turn() override { target_->release_turn(); }
   void discard_retry_state() override { target_->discard_retry_state(); }
   void extend_retry_window(Duration duration) override { target_->extend_retry_window(duration); }
