@@ -14,7 +14,7 @@ constexpr Duration kExpiryInterval = std::chrono::seconds(1);
 constexpr std::size_t kEntryBytesPerLog = std::size_t{1} << 20U;
 constexpr std::size_t kEntryBytesPerReply = std::size_t{16} << 20U;
 
-Result<ReadPagesReply> create_pages_reply(PageScan scan, const Snapshot& since) {
+Result<ReadPagesReply> create_pages_reply(const PageScan& scan) {
   if (!scan.damaged_ranges.empty()) {
     return make_error(ErrorCode::kDataCorrupted, "page {:x} is damaged",
                       fmt::underlying(scan.damaged_ranges.front().first));
@@ -22,7 +22,6 @@ Result<ReadPagesReply> create_pages_reply(PageScan scan, const Snapshot& since) 
   std::vector<CopiedPage> pages;
   for (const CopiedPage& stored : scan.pages) {
     const std::string_view history = stored.history;
-    if (!has_changed_since(history, since)) continue;
     pages.push_back(
         {stored.page, compact_histories({&history, 1}, {.horizon = make_unbounded_snapshot()})});
   }
@@ -156,12 +155,9 @@ Result<BackupReply> BackupSource::create_reply(const ReadPagesRequest& request) 
   }
   const MembershipVersion version = node_.get_placement().get_version();
   ReadPagesReply reply = TRY(wait_for_completion<ReadPagesReply>([&](auto completion) {
-    database.scan_pages<ReadPagesReply>(
-        {request.first_page, get_last_page(segment)}, ReadPagesRequest::kScanBytes,
-        [since = request.since](PageScan scan) {
-          return create_pages_reply(std::move(scan), since);
-        },
-        std::move(completion));
+    database.scan_pages<ReadPagesReply>({request.first_page, get_last_page(segment)},
+                                        ReadPagesRequest::kScanBytes, create_pages_reply,
+                                        std::move(completion), request.since);
   }));
   // M6: under a later membership, the segment may have been erased during the scan.
   if (version == node_.get_placement().get_version()) return reply;

@@ -117,8 +117,10 @@ class RestoreService final : public NodeService, private MessageReceiver {
     Result<std::vector<CopiedPage>> decompressed;
     call_in_background([&] { decompressed = decompress_pages(step.blocks); });
     std::vector<CopiedPage> pages = TRY(std::move(decompressed));
-    return wait_for_completion<void>(
-        [&](auto completion) { database_.load_pages(std::move(pages), std::move(completion)); });
+    return wait_for_completion<void>([&](auto completion) {
+      database_.load_pages(std::make_shared<std::vector<CopiedPage>>(std::move(pages)),
+                           std::move(completion));
+    });
   }
 
   Result<void> execute_step(const CloseLogs& step) {

@@ -74,6 +74,16 @@ Snapshot ClusterProgress::get_held(NodeId node, SegmentId segment) const {
   return is_incomplete ? holding->held : report->second.checkpointed;
 }
 
+bool ClusterProgress::is_complete(NodeId node, SegmentId segment) const {
+  return !std::ranges::binary_search(reports_.at(node).incomplete_segments, segment, {},
+                                     &SegmentHolding::segment);
+}
+
+bool ClusterProgress::has_recent_report(NodeId node) const {
+  return reports_.contains(node) &&
+         context_.get_tick_count() - report_ticks_.at(node) < kSilentNodeTicks;
+}
+
 Snapshot ClusterProgress::get_droppable_entries() const {
   Snapshot droppable = make_unbounded_snapshot();
   for (const SegmentId segment : representative_segments_) {

@@ -37,6 +37,9 @@ class ClusterProgress {
 
   // Returns the entries of which node, which stores segment, has checkpointed every record for it.
   [[nodiscard]] Snapshot get_held(NodeId node, SegmentId segment) const;
+  // Requires that node has reported, and stores segment.
+  [[nodiscard]] bool is_complete(NodeId node, SegmentId segment) const;
+  [[nodiscard]] bool has_recent_report(NodeId node) const;
 
   // Returns the entries that T1 permits dropping.
   [[nodiscard]] Snapshot get_droppable_entries() const;

@@ -30,16 +30,20 @@ SegmentReplica::SegmentReplica(NodeContext& context, const StorageOptions& optio
       pages_(context, options, database),
       votes_(context, pages_, fence_),
       inventory_(database.get_checkpoint(), options.max_gap_count),
-      backfiller_(context, pages_, inventory_),
-      copier_(context, options, database, inventory_, backfiller_, progress),
-      hot_page_copier_(context, options, database, inventory_, progress),
-      repairer_(context, options, database, inventory_, progress),
+      ranking_(context),
+      bulk_transfers_{
+          context, database, progress, {context, ranking_, options.copy_bytes_per_second}},
+      urgent_transfers_(bulk_transfers_),
+      backfiller_(context, pages_, inventory_, bulk_transfers_.pacer),
+      copier_(bulk_transfers_, options, inventory_, backfiller_),
+      hot_page_copier_(urgent_transfers_, options, inventory_),
+      repairer_(urgent_transfers_, inventory_),
+      gap_reader_(context, inventory_, progress),
       scrubber_(context, database, options.scrub_bytes),
       legacy_check_(context, database, progress, options),
       reclaimer_(database, [this](SegmentId segment) { return is_obsolete(segment); }),
       retention_(context, options.silent_writer_timeout, options.checkpoint_interval),
       salvage_retention_(context, options.log_retention_bytes),
-      ranking_(context),
       prober_(context, ranking_, [this](const SyncTargets& targets) { handle_targets(targets); }),
       fetcher_(context, ranking_, *this),
       serve_waiting_reads_(context.get_loop(), [this] { serve_waiting_reads(); }),
@@ -132,6 +136,7 @@ void SegmentReplica::tick() {
   if (is_history_confirmed()) backfiller_.tick();
   copier_.tick();
   hot_page_copier_.tick();
+  gap_reader_.tick();
   repair_damage();
   pages_.checkpoint_if_due(
       get_applied(), [&] { return make_checkpoint(); }, is_checkpoint_urgent());
@@ -285,6 +290,7 @@ void SegmentReplica::apply_attempt(Slot slot, LogPosition position, const Attemp
                                .redo = record.redo});
     }
   }
+  bulk_transfers_.pacer.record_commit();
   votes_.release(slot, position.epoch, attempt.sequence);
 }
 
@@ -312,8 +318,18 @@ void SegmentReplica::serve_waiting_reads() {
 }
 
 void SegmentReplica::serve_read(NodeId requester, const PageRequest& request) {
-  if (!inventory_.is_complete(get_segment(request.page)) || !are_pages_trusted() ||
-      running_read_count_ == kMaxReadCount) {
+  const auto read = [=, this](std::string copied) {
+    read_page(requester, request, std::move(copied));
+  };
+  if (inventory_.is_complete(get_segment(request.page))) {
+    read({});
+  } else if (!gap_reader_.request_history(request.page, read)) {
+    context_.send(requester, PageReply{.nonce = request.nonce});
+  }
+}
+
+void SegmentReplica::read_page(NodeId requester, const PageRequest& request, std::string copied) {
+  if (!are_pages_trusted() || running_read_count_ == kMaxReadCount) {
     context_.send(requester, PageReply{.nonce = request.nonce});
     return;
   }
@@ -330,7 +346,7 @@ void SegmentReplica::serve_read(NodeId requester, const PageRequest& request) {
     }
     context_.send(requester, reply);
   };
-  pages_.read_page(request.page, request.snapshot,
+  pages_.read_page(request.page, request.snapshot, std::move(copied),
                    require_same_membership<MaterializedPage>(context_, send_reply));
 }
 

@@ -5,6 +5,7 @@
 #include "protocol/log_fetcher.h"
 #include "storage/pages/legacy_page_check.h"
 #include "storage/pages/snapshot_retention.h"
+#include "storage/repair/gap_reader.h"
 #include "storage/repair/hot_page_copier.h"
 #include "storage/repair/page_copier.h"
 #include "storage/repair/page_repairer.h"
@@ -87,6 +88,7 @@ class SegmentReplica final : private LogConsumer {
     copier_.handle(reply);
     hot_page_copier_.handle(reply);
     repairer_.handle(reply);
+    gap_reader_.handle(reply);
   }
   void handle(NodeId sender, PageComparison comparison) {
     scrubber_.handle(sender, std::move(comparison));
@@ -117,6 +119,7 @@ class SegmentReplica final : private LogConsumer {
   void repair_damage();
   void serve_waiting_reads();
   void serve_read(NodeId requester, const PageRequest& request);
+  void read_page(NodeId requester, const PageRequest& request, std::string copied);
   // Returns whether segment's quorums count this node, which may be only its learner.
   [[nodiscard]] bool is_replica(SegmentId segment) const;
   [[nodiscard]] bool is_missing_pages() const;
@@ -138,16 +141,20 @@ class SegmentReplica final : private LogConsumer {
   VotingFence fence_;
   VoteTable votes_;
   SegmentInventory inventory_;
+  ReplicaRanking ranking_;
+  // Those of gaps, which yield to commits, and those of busy or damaged pages, which do not.
+  TransferContext bulk_transfers_;
+  TransferContext urgent_transfers_;
   LogBackfiller backfiller_;
   PageCopier copier_;
   HotPageCopier hot_page_copier_;
   PageRepairer repairer_;
+  GapReader gap_reader_;
   PageScrubber scrubber_;
   LegacyPageCheck legacy_check_;
   SegmentReclaimer reclaimer_;
   SnapshotRetention retention_;
   SalvageRetention salvage_retention_;
-  ReplicaRanking ranking_;
   LogProber prober_;
   LogFetcher fetcher_;
   DeferredCall serve_waiting_reads_;

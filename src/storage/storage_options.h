@@ -48,8 +48,8 @@ struct StorageOptions {
   // request open per log, so this bounds how long a node that catches up can stall a peer.
   std::size_t transfer_bytes = std::size_t{256} << 10U;
 
-  // Limits how fast a node reads pages from its peers, so that repairs leave commits their latency.
-  std::size_t copy_bytes_per_second = std::size_t{64} << 20U;
+  // Limits how fast a node reads pages from its peers. See also RepairPacer.
+  std::size_t copy_bytes_per_second = std::size_t{1024} << 20U;
 
   // A page of a segment with a gap is copied early once this many low bits of its version are zero.
   std::size_t hot_page_version_bits = 12;

@@ -7,6 +7,7 @@
 
 #include "page/redo.h"
 #include "platform/rocksdb_store.h"
+#include "protocol/placement.h"
 #include "runtime/file.h"
 #include "storage/pages/page_keys.h"
 #include "tests/platform/real_loop.h"
@@ -140,6 +141,73 @@ TEST_F(PageDatabaseTest, SilentLossOfAnImportedFileIsDamage) {
 
   restart_database();
   EXPECT_EQ(read_page_sqlstate(2), "XX001");
+}
+
+// Entry 2 has changed only kPage.
+class ChangedPagesTest : public PageDatabaseTest {
+ protected:
+  void SetUp() override {
+    restart_database();
+    import_version(1);
+    write_checkpoint(1);
+    change_page(2);
+  }
+
+  void change_page(PageVersion version, Slot slot = 0) {
+    const auto redo = std::make_shared<RedoBuffer>(0);
+    redo->add(kPage, {version, {slot, version}, false, encode(PageOperation(FormatPage()))});
+    Checkpoint checkpoint = database_->get_checkpoint();
+    checkpoint.logs.at(slot).position.index = version;
+    ASSERT_TRUE(is_success(await_completion<void>(loop_, [&](Completion<void> completion) {
+      database_->write_checkpoint(redo, checkpoint, std::move(completion));
+    })));
+  }
+
+  // Returns the number of bytes read.
+  std::size_t expect_changed_page(const Snapshot& since) {
+    const PageScan scan = await_completion<PageScan>(loop_, [&](Completion<PageScan> completion) {
+      database_->scan_pages<PageScan>({kPage, PageId{kPageCount}}, SIZE_MAX, [](PageScan result) { return result; }, std::move(completion), since);
+    }).value();
+    EXPECT_EQ(scan.range.last, PageId{kPageCount});
+    EXPECT_TRUE(scan.pages.size() == 1 && scan.pages.front().page == kPage);
+    return scan.byte_count;
+  }
+};
+
+TEST_F(ChangedPagesTest, UnchangedPagesAreNotRead) {
+  EXPECT_LT(expect_changed_page({{1}}), 100);
+  restart_database();
+  EXPECT_LT(expect_changed_page({{1}}), 100);
+}
+
+TEST_F(ChangedPagesTest, LostDirectoryEntryHidesNoChangeAfterItsRepair) {
+  const std::string key = make_store_key(KeyKind::kBucket, get_bucket(kPage).first);
+  erase_keys(key, key + '\0');
+  restart_database();
+  database_->get_damage().erase({PageId::kNone, kLastPage});
+  for (int count = 0; count < 3; ++count) {
+    database_->clear_quarantine();
+    write_checkpoint(2);
+  }
+  restart_database();
+  ASSERT_EQ(database_->get_damage().get_range_count(), 0);
+  expect_changed_page({{1}});
+}
+
+TEST_F(ChangedPagesTest, StoreOfAnEarlierReleaseIsReadInFullOnlyForEarlierChanges) {
+  erase_keys(get_directory_keys().first, get_directory_keys().last);
+  restart_database();
+  import_version(1);
+  restart_database();
+  EXPECT_GT(expect_changed_page({{1}}), kPageCount);
+  change_page(3);
+  EXPECT_LT(expect_changed_page({{2}}), 100);
+}
+
+TEST_F(ChangedPagesTest, RollbackHidesNoEarlierChange) {
+  change_page(3, /*slot=*/1);
+  roll_back_pages(2);
+  expect_changed_page({{1, 3}});
 }
 
 class LostDirectoryEntryTest : public PageDatabaseTest {

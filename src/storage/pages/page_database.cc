@@ -24,6 +24,11 @@ constexpr PageId kCheckpointCounterPage = get_first_page(kMaxSegmentCount);
 constexpr PageId kWriteCounterPage = get_next_page(kCheckpointCounterPage);
 constexpr PageId kLostWriteCounterPage = get_next_page(kWriteCounterPage);
 
+// The last version of this page is one above the directory floor in slot (D6).
+PageId get_floor_page(Slot slot) {
+  return PageId{static_cast<std::uint64_t>(get_next_page(kLostWriteCounterPage)) + slot};
+}
+
 std::uint64_t get_counter(const VersionRuns& counters, PageId page) {
   const std::span<const VersionRun> runs = find_page_runs(counters, page);
   return runs.empty() ? 0 : runs.back().last;
@@ -83,8 +88,16 @@ void write_redo(KeyValueStore::Batch& batch, const RedoBuffer& redo, VersionRuns
   // Reused, because the page faults of a new vector take longer than sorting it.
   thread_local std::vector<RedoBuffer::Link> links;
   redo.copy_sorted_links(links);
-  for (const RedoBuffer::Link& link : links) {
-    append_run(runs, {link.page, link.version, link.version});
+  for (auto link = links.begin(); link != links.end(); ++link) {
+    if (links.end() - link > kPrefetchDistance) redo.prefetch(link[kPrefetchDistance].page);
+    VersionRun run{link->page, link->version, link->version};
+    // A closed snapshot that includes the last version includes the others, which need no origin.
+    if (link + 1 == links.end() || link[1].page != link->page) {
+      const EntryId origin = redo.get_newest_version(link->page).origin;
+      run.origin_index = origin.index;
+      run.origin_slot = origin.slot;
+    }
+    append_run(runs, run);
   }
   list_versions(std::move(runs));
   std::string history;
@@ -100,6 +113,20 @@ void write_redo(KeyValueStore::Batch& batch, const RedoBuffer& redo, VersionRuns
     }
     write_history(batch, page, history, is_image_due);
   }
+}
+
+// Calls start with a completion once the earlier operations of queue have called theirs.
+template <typename Operation>
+void enqueue_operation(std::deque<Task>& queue, Completion<void> completion, Operation start) {
+  auto start_next = [&queue, completion = std::move(completion)](Result<void> result) mutable {
+    completion(std::move(result));
+    queue.pop_front();
+    if (!queue.empty()) std::exchange(queue.front(), nullptr)();
+  };
+  queue.emplace_back([start = std::move(start), start_next = std::move(start_next)]() mutable {
+    start(std::move(start_next));
+  });
+  if (queue.size() == 1) std::exchange(queue.front(), nullptr)();
 }
 
 // Like KeyValueStore::read, for a query that returns a Result<T>.
@@ -184,12 +211,26 @@ void PageDatabase::check_checkpoint_numbers(DirectorySummary directory,
   bucket_writes_ = std::move(writes);
 
   lacks_checkpoint_numbers_ = lacks_batch || lacks_write;
+  restore_directory_floor(counters);
   std::erase_if(unlisted_runs_,
                 [](const VersionRun& run) { return run.page >= kCheckpointCounterPage; });
   if ((lacks_batch &&
        !is_key_lost(lost_keys, make_store_key(KeyKind::kBucket, kCheckpointCounterPage))) ||
       (lacks_write && !is_directory_key_lost)) {
     add_damage({PageId::kNone, kLastPage}, "may lack the versions of a lost file");
+  }
+}
+
+void PageDatabase::restore_directory_floor(const VersionRuns& counters) {
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    stored_floor_[slot] =
+        std::max<std::uint64_t>(get_counter(counters, get_floor_page(slot)), 1) - 1;
+  }
+  directory_floor_.unite(stored_floor_);
+  const bool is_of_earlier_release = get_counter(counters, get_floor_page(0)) == 0;
+  if (is_of_earlier_release || has_lost_keys_ || lacks_checkpoint_numbers_ || reopen_count_ > 0) {
+    directory_floor_.unite(get_indexes(checkpoint_.logs));
+    directory_floor_.unite(get_applied_());
   }
 }
 
@@ -256,17 +297,13 @@ void PageDatabase::run_query(Query query, Completion<T> completion) {
 
 void PageDatabase::run_write(BatchFiller fill, Completion<void> completion) {
   run_operation(std::move(completion), [&](Completion<void> finish) {
-    auto start_next = [this, finish = std::move(finish)](Result<void> result) mutable {
-      finish(std::move(result));
-      queued_writes_.pop_front();
-      if (!queued_writes_.empty()) std::exchange(queued_writes_.front(), nullptr)();
-    };
-    queued_writes_.emplace_back([this, reopen_count = reopen_count_, fill = std::move(fill),
-                                 start_next = std::move(start_next)]() mutable {
-      reopen_count == reopen_count_ ? write_batch(std::move(fill), std::move(start_next))
-                                    : start_next(make_closed_error());
-    });
-    if (queued_writes_.size() == 1) std::exchange(queued_writes_.front(), nullptr)();
+    enqueue_operation(queued_writes_, std::move(finish),
+                      [this, reopen_count = reopen_count_,
+                       fill = std::move(fill)](Completion<void> start_next) mutable {
+                        reopen_count == reopen_count_
+                            ? write_batch(std::move(fill), std::move(start_next))
+                            : start_next(make_closed_error());
+                      });
   });
 }
 
@@ -274,23 +311,32 @@ void PageDatabase::write_batch(BatchFiller fill, Completion<void> completion) {
   const PageVersion number = checkpoint_number_ + 1;
   directory_cache_->start_write();
   store_.write(
-      [fill = std::move(fill), cache = directory_cache_, writes = bucket_writes_,
-       number](KeyValueStore::Batch& batch) mutable {
+      [fill = std::move(fill), cache = directory_cache_, writes = bucket_writes_, number,
+       floor = directory_floor_](KeyValueStore::Batch& batch) mutable {
         fill(batch, [&](VersionRuns runs) {
           runs.push_back({kCheckpointCounterPage, number, number});
+          for (Slot slot = 0; slot < kSlotCount; ++slot) {
+            if (slot == 0 || floor[slot] > 0)
+              runs.push_back({get_floor_page(slot), 1, floor[slot] + 1});
+          }
           write_directory(batch, *cache, *writes, std::move(runs));
         });
       },
-      [this, writes = bucket_writes_, number,
+      [this, writes = bucket_writes_, number, floor = directory_floor_,
        completion = std::move(completion)](Result<void> result) mutable {
         directory_cache_->finish_write();
         writes->finish_batch(result.has_value());
-        if (result) checkpoint_number_ = number;
+        if (result) {
+          checkpoint_number_ = number;
+          stored_floor_ = floor;
+        }
         completion(std::move(result));
       });
 }
 
 void PageDatabase::clear_quarantine() {
+  // The next process must raise the floor again, unless it is stored.
+  if (stored_floor_ != directory_floor_) return;
   // The lost keys must explain the gap in the checkpoint numbers until a checkpoint has filled it.
   if (damage_.get_range_count() == 0 && lacks_checkpoint_numbers_) {
     if (std::ranges::count(unlisted_runs_, kCheckpointCounterPage, &VersionRun::page) > 0) return;
@@ -342,10 +388,11 @@ void PageDatabase::import_pages(std::vector<CopiedPage> pages, Completion<void> 
   run_write(std::move(fill), std::move(completion));
 }
 
-void PageDatabase::load_pages(std::vector<CopiedPage> pages, Completion<void> completion) {
+void PageDatabase::load_pages(std::shared_ptr<const std::vector<CopiedPage>> pages,
+                              Completion<void> completion) {
   const auto runs = std::make_shared<VersionRuns>();
   auto fill = [runs, pages = std::move(pages)](KeyValueStore::Batch& batch) {
-    for (const auto& [page, history] : pages) {
+    for (const auto& [page, history] : *pages) {
       append_history_runs(page, history, *runs);
       bool is_image_due = false;
       for_each_revision(history, [&](const PageRevision& revision) {
@@ -365,7 +412,13 @@ void PageDatabase::load_pages(std::vector<CopiedPage> pages, Completion<void> co
   };
   // This batch needs no number, because the directory shows its loss.
   run_operation<void>(std::move(list_pages), [&](Completion<void> finish) {
-    store_.write(std::move(fill), std::move(finish));
+    enqueue_operation(queued_loads_, std::move(finish),
+                      [this, reopen_count = reopen_count_,
+                       fill = std::move(fill)](Completion<void> start_next) mutable {
+                        reopen_count == reopen_count_
+                            ? store_.write(std::move(fill), std::move(start_next))
+                            : start_next(make_closed_error());
+                      });
   });
 }
 
@@ -478,6 +531,7 @@ void PageDatabase::read_page(PageId page, const Snapshot& snapshot, std::string 
 }
 
 void PageDatabase::start_scan(PageRange range, std::size_t byte_limit,
+                              const std::optional<Snapshot>& since,
                               absl::AnyInvocable<Result<void>(PageScan)> consume,
                               Completion<void> completion) {
   struct Findings {
@@ -485,10 +539,12 @@ void PageDatabase::start_scan(PageRange range, std::size_t byte_limit,
     VersionRuns unlisted_runs;
   };
   const bool is_complete = checkpoint_.is_complete(get_segment(range.first));
+  std::optional<ChangeFilter> filter;
+  if (since) filter = {*since, *since != Snapshot() && since->includes(directory_floor_)};
   auto read = [=, held = is_complete ? checkpoint_.closed_snapshot : Snapshot(),
                known_damage = damage_.find_all(range), consume = std::move(consume)](
                   KeyValueStore::Reader& reader) mutable -> Result<Findings> {
-    PageScan scan = TRY(scan_checked_pages(reader, range, byte_limit, held));
+    PageScan scan = TRY(scan_checked_pages(reader, range, byte_limit, held, filter));
     Findings findings{scan.damaged_ranges, std::move(scan.unlisted_runs)};
     for (const auto& [pages, entries] : known_damage) {
       if (!scan.range.contains(pages.first)) break;

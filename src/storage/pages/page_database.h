@@ -41,16 +41,21 @@ class PageDatabase {
   void set_retained_snapshots(RetainedSnapshots retained);
 
   // Returns whether scans have found versions that the next checkpoint will add to the directory.
-  [[nodiscard]] bool has_unlisted_versions() const { return !unlisted_runs_.empty(); }
+  [[nodiscard]] bool has_unlisted_versions() const {
+    return !unlisted_runs_.empty() || stored_floor_ != directory_floor_;
+  }
+  // Rises whenever the store may have lost keys.
+  [[nodiscard]] std::uint64_t get_reopen_count() const { return reopen_count_; }
 
   void write_checkpoint(std::shared_ptr<const RedoBuffer> redo, const Checkpoint& checkpoint,
                         Completion<void> completion);
 
   // Requires ascending page ids.
   void import_pages(std::vector<CopiedPage> pages, Completion<void> completion);
-  // Like import_pages, for filling a new store. It writes the pages and the directory separately:
+  // Like import_pages, for many pages. It writes the pages and the directory separately:
   // a batch with both would span the keys of every earlier one, which compaction then rewrites.
-  void load_pages(std::vector<CopiedPage> pages, Completion<void> completion);
+  void load_pages(std::shared_ptr<const std::vector<CopiedPage>> pages,
+                  Completion<void> completion);
 
   // Runs one step of erasing the segment whose lowest stored page is first_page. Its directory
   // stays, so that an outdated checkpoint that reappears after damage cannot present it as empty.
@@ -75,12 +80,14 @@ class PageDatabase {
                  Completion<MaterializedPage> completion);
 
   // Scans the start of a range within one segment, and calls summarize on a background thread. The
-  // scan's damaged_ranges include the known damage, and may overlap.
+  // scan's damaged_ranges include the known damage, and may overlap. With `since`, which is closed,
+  // the scan has only the pages that changed after it, and need not check the others.
   template <typename T>
   void scan_pages(PageRange range, std::size_t byte_limit,
-                  absl::AnyInvocable<Result<T>(PageScan)> summarize, Completion<T> completion) {
+                  absl::AnyInvocable<Result<T>(PageScan)> summarize, Completion<T> completion,
+                  const std::optional<Snapshot>& since = std::nullopt) {
     auto [consume, finish] = connect_result(std::move(summarize), std::move(completion));
-    start_scan(range, byte_limit, std::move(consume), std::move(finish));
+    start_scan(range, byte_limit, since, std::move(consume), std::move(finish));
   }
 
   [[nodiscard]] const DamagedPages& get_damage() const { return damage_; }
@@ -119,10 +126,11 @@ class PageDatabase {
   // that.
   void check_checkpoint_numbers(DirectorySummary directory,
                                 const std::vector<KeyInterval>& lost_keys);
+  void restore_directory_floor(const VersionRuns& counters);
   void retry_open(const Error& error);
   void add_damage(PageRange pages, std::string_view cause);
   // An error of consume is not one of the store, so it is ignored here.
-  void start_scan(PageRange range, std::size_t byte_limit,
+  void start_scan(PageRange range, std::size_t byte_limit, const std::optional<Snapshot>& since,
                   absl::AnyInvocable<Result<void>(PageScan)> consume, Completion<void> completion);
 
   // Starts an operation, which fails if the store meets damage before it completes.
@@ -152,6 +160,11 @@ class PageDatabase {
   std::uint64_t rollback_reopen_count_ = 0;
   // Each starts a write. The first has been started.
   std::deque<Task> queued_writes_;
+  // Likewise for load_pages, so that a checkpoint waits for at most one of them.
+  std::deque<Task> queued_loads_;
+  // D6: the directory has the origin of each page that has a version outside this snapshot.
+  Snapshot directory_floor_;
+  Snapshot stored_floor_;
   DamagedPages damage_;
   bool has_lost_keys_ = false;
   bool has_lost_checkpoint_ = false;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/probe.h"
 #include "protocol/placement.h"
 #include "storage/pages/damaged_pages.h"
 #include "storage/pages/page_history.h"
@@ -14,6 +15,8 @@ namespace {
 // A page takes a few bytes in the directory, so this share of a scan's bytes usually covers more
 // pages than the scan reads.
 constexpr std::size_t kDirectoryShare = 128;
+// A scan reads its whole range if that has at most this many times as many pages as have changed.
+constexpr std::size_t kMaxReadAmplification = 2;
 
 struct StoredValues {
   std::map<PageId, std::string> values;
@@ -31,6 +34,32 @@ Result<StoredValues> scan_values(KeyValueStore::Reader& reader, KeyKind kind, Pa
     stored.values.emplace(TRY(parse_store_key(entry.key)), std::move(entry.value));
   }
   stored.is_partial = stored.byte_count > byte_limit;
+  return stored;
+}
+
+// Like scan_values, but may omit the pages whose origins in directory are all within `since`.
+Result<StoredValues> read_changed_histories(KeyValueStore::Reader& reader, PageRange range,
+                                            std::size_t byte_limit, const VersionRuns& directory,
+                                            const Snapshot& since) {
+  std::vector<PageId> changed_pages;
+  std::size_t listed_count = 0;
+  for (const VersionRun& run : directory) {
+    if (!range.contains(run.page)) continue;
+    ++listed_count;
+    if (run.origin_index > since[run.origin_slot]) changed_pages.push_back(run.page);
+  }
+  if (kMaxReadAmplification * changed_pages.size() >= listed_count) {
+    return scan_values(reader, KeyKind::kPage, range, byte_limit);
+  }
+  PROBE("pages.skipped_unchanged_pages");
+  StoredValues stored;
+  for (const PageId page : changed_pages) {
+    std::string& history = stored.values[page];
+    history = TRY(reader.read(make_store_key(KeyKind::kPage, page)));
+    stored.byte_count += history.size();
+    stored.is_partial = stored.byte_count > byte_limit;
+    if (stored.is_partial) break;
+  }
   return stored;
 }
 
@@ -76,7 +105,9 @@ std::string unlist_versions(std::string_view bucket, PageId page, PageVersion fi
   VersionRuns runs;
   decode_bucket(get_bucket(page).first, bucket, runs);
   for (VersionRun& run : runs) {
-    if (run.page == page) run.last = std::min(run.last, first_version - 1);
+    if (run.page != page || run.last < first_version) continue;
+    // The page counts as changed in every scan, until it has a new version.
+    run = {page, run.first, first_version - 1, std::numeric_limits<LogIndex>::max()};
   }
   std::erase_if(runs, [](const VersionRun& run) { return run.last < run.first; });
   return encode_bucket(runs) + encode_write_numbers(decode_write_numbers(bucket));
@@ -87,22 +118,27 @@ std::string unlist_versions(std::string_view bucket, PageId page, PageVersion fi
 // Here and below the directory is read first, so that a concurrent write cannot make it newer than
 // the pages.
 Result<PageScan> scan_checked_pages(KeyValueStore::Reader& reader, PageRange range,
-                                    std::size_t byte_limit, const Snapshot& held) {
+                                    std::size_t byte_limit, const Snapshot& held,
+                                    const std::optional<ChangeFilter>& filter) {
   const StoredValues buckets =
       TRY(scan_values(reader, KeyKind::kBucket, {get_bucket(range.first).first, range.last},
                       byte_limit / kDirectoryShare));
   if (buckets.is_partial) {
     range.last = std::min(range.last, get_bucket(buckets.values.rbegin()->first).last);
   }
-  StoredValues histories = TRY(scan_values(reader, KeyKind::kPage, range, byte_limit));
-  if (histories.is_partial) range.last = histories.values.rbegin()->first;
-
   VersionRuns directory;
   for (const auto& [first_page, encoded] : buckets.values) {
     decode_bucket(first_page, encoded, directory);
   }
   normalize_runs(directory);
+
+  const bool skips_pages = filter && filter->is_listed;
+  StoredValues histories =
+      TRY(skips_pages ? read_changed_histories(reader, range, byte_limit, directory, filter->since)
+                      : scan_values(reader, KeyKind::kPage, range, byte_limit));
+  if (histories.is_partial) range.last = histories.values.rbegin()->first;
   for (const VersionRun& run : directory) {
+    if (skips_pages && run.origin_index <= filter->since[run.origin_slot]) continue;
     if (range.contains(run.page)) histories.values.try_emplace(run.page);
   }
 
@@ -116,6 +152,7 @@ Result<PageScan> scan_checked_pages(KeyValueStore::Reader& reader, PageRange ran
     if (!includes_runs(listed_runs, *stored_runs)) {
       std::ranges::copy(*stored_runs, std::back_inserter(scan.unlisted_runs));
     }
+    if (filter && !has_changed_since(history, filter->since)) continue;
     scan.pages.push_back({.page = page, .history = std::move(history)});
   }
   scan.damaged_ranges = damaged_pages.take_ranges();

@@ -22,10 +22,18 @@ struct PageScan {
   std::size_t byte_count = 0;
 };
 
+// Selects the pages that have a version outside the closed snapshot `since`.
+struct ChangeFilter {
+  Snapshot since;
+  // The directory has the origin of every such page, so the other pages need not be read (D6).
+  bool is_listed = false;
+};
+
 // Reads about byte_limit bytes from the start of range. The store should hold every record of the
 // closed snapshot `held`.
 Result<PageScan> scan_checked_pages(KeyValueStore::Reader& reader, PageRange range,
-                                    std::size_t byte_limit, const Snapshot& held);
+                                    std::size_t byte_limit, const Snapshot& held,
+                                    const std::optional<ChangeFilter>& filter);
 
 struct OriginScan {
   // Per log, the last entry that has written one of the pages read.

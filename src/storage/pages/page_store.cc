@@ -70,10 +70,10 @@ void PageStore::checkpoint_if_due(const Snapshot& applied,
   });
 }
 
-void PageStore::read_page(PageId page, const Snapshot& snapshot,
+void PageStore::read_page(PageId page, const Snapshot& snapshot, std::string copied,
                           Completion<MaterializedPage> completion) {
   // Copied first, because the buffers may be written and dropped during the read.
-  std::string buffered;
+  std::string buffered = std::move(copied);
   previous_->append_history(page, buffered);
   active_->append_history(page, buffered);
   database_.read_page(page, snapshot, std::move(buffered), std::move(completion));

@@ -48,8 +48,10 @@ class PageStore {
   void checkpoint_if_due(const Snapshot& applied, absl::FunctionRef<Checkpoint()> make_checkpoint,
                          bool is_urgent);
 
-  // Requires that every entry of snapshot has been applied.
-  void read_page(PageId page, const Snapshot& snapshot, Completion<MaterializedPage> completion);
+  // Requires that every entry of snapshot has been applied. `copied` is a history with the versions
+  // of any skipped ones.
+  void read_page(PageId page, const Snapshot& snapshot, std::string copied,
+                 Completion<MaterializedPage> completion);
 
  private:
   NodeContext& context_;

@@ -11,6 +11,8 @@ namespace {
 constexpr std::uint64_t kPagesPerBucket = 1024;
 // The page_offset of a run of write numbers.
 constexpr std::uint16_t kWriteNumberOffset = kPagesPerBucket;
+// Added to the page_offset of a run that is followed by its origin.
+constexpr std::uint16_t kOriginFlag = 2 * kPagesPerBucket;
 
 struct StoredRun {
   std::uint16_t page_offset = 0;
@@ -23,21 +25,29 @@ bool try_join(VersionRun& run, const VersionRun& other) {
   if (run.page != other.page || other.first > run.last + 1 || run.first > other.last + 1) {
     return false;
   }
-  run.first = std::min(run.first, other.first);
-  run.last = std::max(run.last, other.last);
+  const PageVersion first = std::min(run.first, other.first);
+  if (std::pair(other.last, other.origin_index) > std::pair(run.last, run.origin_index))
+    run = other;
+  run.first = first;
   return true;
 }
 
 void decode_runs(PageId first_page, std::string_view encoded, VersionRuns& runs,
                  VersionRuns& write_numbers) {
   Decoder decoder(encoded);
-  for (StoredRun run; decoder.read(run) && run.page_offset <= kWriteNumberOffset;) {
+  for (StoredRun run; decoder.read(run);) {
+    EntryId origin;
+    if (run.page_offset >= kOriginFlag) {
+      run.page_offset -= kOriginFlag;
+      if (!decoder.read(origin) || origin.slot >= kSlotCount) return;
+    }
+    if (run.page_offset > kWriteNumberOffset) return;
     const PageVersion last = run.first + run.further_count;
     if (run.page_offset == kWriteNumberOffset) {
       write_numbers.push_back({.first = run.first, .last = last});
     } else {
-      runs.push_back(
-          {PageId{static_cast<std::uint64_t>(first_page) + run.page_offset}, run.first, last});
+      runs.push_back({PageId{static_cast<std::uint64_t>(first_page) + run.page_offset}, run.first,
+                      last, origin.index, origin.slot});
     }
   }
 }
@@ -59,7 +69,8 @@ void append_run(VersionRuns& runs, const VersionRun& run) {
 
 bool append_history_runs(PageId page, std::string_view history, VersionRuns& runs) {
   return for_each_revision(history, [&](const PageRevision& revision) {
-    append_run(runs, {page, revision.is_image ? 1 : revision.version, revision.version});
+    append_run(runs, {page, revision.is_image ? 1 : revision.version, revision.version,
+                      revision.origin.index, revision.origin.slot});
   });
 }
 
@@ -83,10 +94,13 @@ PageRange get_bucket(PageId page) {
 std::string encode_bucket(std::span<const VersionRun> runs) {
   std::string encoded;
   for (const VersionRun& run : runs) {
-    const std::uint64_t page_offset = static_cast<std::uint64_t>(run.page) % kPagesPerBucket;
+    const bool has_origin = run.origin_index > 0;
+    const std::uint64_t page_offset =
+        static_cast<std::uint64_t>(run.page) % kPagesPerBucket + (has_origin ? kOriginFlag : 0);
     encode_to(encoded, StoredRun{.page_offset = static_cast<std::uint16_t>(page_offset),
                                  .first = run.first,
                                  .further_count = run.last - run.first});
+    if (has_origin) encode_to(encoded, EntryId{run.origin_slot, run.origin_index});
   }
   return encoded;
 }

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "page/page_range.h"
+#include "protocol/snapshot.h"
 
 namespace quorate {
 
@@ -18,6 +19,9 @@ struct VersionRun {
   PageId page = PageId::kNone;
   PageVersion first = 0;
   PageVersion last = 0;
+  // The entry that wrote version `last` (D6). origin_index is zero if that is not recorded.
+  LogIndex origin_index = 0;
+  Slot origin_slot = 0;
 
   auto operator<=>(const VersionRun&) const = default;
 };

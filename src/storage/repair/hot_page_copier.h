@@ -13,11 +13,11 @@ namespace quorate {
 // as long as the gap lasts, and every checkpoint would rewrite it. It fills no gap.
 class HotPageCopier {
  public:
-  HotPageCopier(NodeContext& context, const StorageOptions& options, PageDatabase& database,
-                const SegmentInventory& inventory, const ClusterProgress& progress)
+  HotPageCopier(TransferContext& shared, const StorageOptions& options,
+                const SegmentInventory& inventory)
       : version_mask_((PageVersion{1} << options.hot_page_version_bits) - 1),
         inventory_(inventory),
-        transfer_(context, options, database, progress, [this](const CopyPagesReply& /*reply*/) {
+        transfer_(shared, [this](const CopyPagesReply& /*reply*/) {
           known_pages_.insert(requested_page_);
         }) {}
 

@@ -42,8 +42,9 @@ BackfillReply create_backfill_reply(const BackfillRequest& request,
   return reply;
 }
 
-LogBackfiller::LogBackfiller(NodeContext& context, PageStore& pages, SegmentInventory& inventory)
-    : context_(context), pages_(pages), inventory_(inventory) {
+LogBackfiller::LogBackfiller(NodeContext& context, PageStore& pages, SegmentInventory& inventory,
+                             RepairPacer& pacer)
+    : context_(context), pages_(pages), inventory_(inventory), pacer_(pacer) {
   // Spreads the readers of each log over its replicas.
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     logs_.at(slot).source_index = (slot + get_node_index(context.get_self())) % kReplicaCount;
@@ -99,8 +100,13 @@ void LogBackfiller::start_request(Slot slot) {
   if (message.segments.empty()) return;
   message.nonce = context_.get_loop().generate_random();
   Log& log = logs_.at(slot);
-  log.request = {.message = std::move(message), .start_tick = context_.get_tick_count()};
-  send_request(log, *log.request);
+  const auto send = [this, &log, nonce = message.nonce] {
+    if (!log.request || log.request->message.nonce != nonce) return;
+    log.request->start_tick = context_.get_tick_count();
+    send_request(log, *log.request);
+  };
+  log.request = {.message = std::move(message)};
+  context_.get_loop().schedule(pacer_.get_next_request_time() - context_.get_time(), send);
 }
 
 void LogBackfiller::send_request(const Log& log, Request& request) {
@@ -109,6 +115,7 @@ void LogBackfiller::send_request(const Log& log, Request& request) {
   request.timeout_tick = now + std::clamp(std::max(now - request.start_tick, 2 * log.reply_ticks),
                                           kMinTimeoutTicks, kMaxTimeoutTicks);
   ++request.send_count;
+  request.send_time = context_.get_time();
   const ReplicaSet& replicas = context_.get_placement().get_log_replicas(request.message.slot);
   context_.send(replicas.at(log.source_index), request.message);
 }
@@ -141,6 +148,7 @@ void LogBackfiller::handle(NodeId sender, const BackfillReply& reply) {
     return;
   }
   apply_reply(request.message, reply);
+  pacer_.record_reply(sender, request.send_time);
   log.reply_ticks = context_.get_tick_count() - request.start_tick;
   log.source_index = *sender_index;
   log.request.reset();

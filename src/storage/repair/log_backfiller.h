@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "storage/pages/page_store.h"
+#include "storage/repair/repair_pacer.h"
 #include "storage/repair/segment_inventory.h"
 
 namespace quorate {
@@ -16,7 +17,8 @@ namespace quorate {
 // It has one request open per log.
 class LogBackfiller {
  public:
-  LogBackfiller(NodeContext& context, PageStore& pages, SegmentInventory& inventory);
+  LogBackfiller(NodeContext& context, PageStore& pages, SegmentInventory& inventory,
+                RepairPacer& pacer);
 
   // Returns false if gap needs a page copy instead.
   [[nodiscard]] bool can_fill(const SegmentGap& gap) const;
@@ -32,7 +34,8 @@ class LogBackfiller {
     // A repetition keeps the nonce, so that a late reply still counts.
     BackfillRequest message;
     std::uint64_t start_tick = 0;
-    std::uint64_t timeout_tick = 0;
+    std::uint64_t timeout_tick = UINT64_MAX;
+    MonotonicTime send_time;
     std::size_t send_count = 0;
     std::bitset<kReplicaCount> refusals;
   };
@@ -56,6 +59,7 @@ class LogBackfiller {
   NodeContext& context_;
   PageStore& pages_;
   SegmentInventory& inventory_;
+  RepairPacer& pacer_;
   std::array<Log, kSlotCount> logs_{};
   std::uint64_t copied_bytes_ = 0;
 };

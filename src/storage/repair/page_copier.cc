@@ -9,8 +9,10 @@
 namespace quorate {
 namespace {
 
-// Each reply becomes one file of the page store, so it is larger than a reply with log entries.
-constexpr std::size_t kTransferFactor = 16;
+// Multiples of StorageOptions::transfer_bytes. Commits wait while a node's loop handles a reply,
+// and each batch becomes one file of the page store.
+constexpr std::size_t kTransferFactor = 4;
+constexpr std::size_t kBatchFactor = 128;
 // A longer history is sent as its newest version, so that the reply fits in a message. The other
 // replicas still serve the old versions (S7).
 constexpr std::size_t kMaxHistoryBytes = std::size_t{16} << 20U;
@@ -19,9 +21,6 @@ constexpr std::size_t kMaxDamagedReplyCount = 10 * kReplicaCount;
 
 CopyPagesReply make_copy_reply(PageScan scan, const CopyPagesRequest& request,
                                const Snapshot& held) {
-  std::erase_if(scan.pages, [&](const CopiedPage& page) {
-    return !has_changed_since(page.history, request.since);
-  });
   for (auto& [page, history] : scan.pages) {
     const std::string_view stored = history;
     if (stored.size() <= kMaxHistoryBytes) continue;
@@ -37,29 +36,76 @@ CopyPagesReply make_copy_reply(PageScan scan, const CopyPagesRequest& request,
 
 }  // namespace
 
-void PageCopier::tick() {
-  transfer_.tick();
-  if (!transfer_.is_active()) start_sweep();
+PageCopier::Stream::Stream(PageCopier& copier, TransferContext& shared, std::size_t source_rank)
+    : transfer(
+          shared, kBatchFactor * copier.options_.transfer_bytes, source_rank,
+          [this, &copier](const CopyPagesReply& reply) { copier.advance_sweep(*this, reply); }) {}
+
+PageCopier::PageCopier(TransferContext& shared, const StorageOptions& options,
+                       SegmentInventory& inventory, const LogBackfiller& backfiller)
+    : context_(shared.node),
+      options_(options),
+      database_(shared.database),
+      inventory_(inventory),
+      backfiller_(backfiller) {
+  const std::size_t first_rank = context_.get_loop().generate_random() % kReplicaCount;
+  for (std::size_t index = 0; index < kReplicaCount - 1; ++index) {
+    streams_.emplace_back(*this, shared, first_rank + index);
+  }
 }
 
-void PageCopier::start_sweep() {
+void PageCopier::handle_membership_change() {
+  for (auto& [transfer, sweep] : streams_) {
+    if (!inventory_.contains(sweep.segment)) transfer.cancel_request();
+  }
+}
+
+std::uint64_t PageCopier::get_copied_bytes() const {
+  std::uint64_t byte_count = 0;
+  for (const Stream& stream : streams_) {
+    byte_count += stream.transfer.get_copied_bytes();
+  }
+  return byte_count;
+}
+
+void PageCopier::tick() {
+  bool may_start = true;
+  for (Stream& stream : streams_) {
+    stream.transfer.tick();
+    if (stream.transfer.is_active() || !may_start) continue;
+    start_sweep(stream);
+    may_start = stream.transfer.is_active();
+  }
+}
+
+void PageCopier::handle(CopyPagesReply& reply) {
+  for (Stream& stream : streams_) {
+    stream.transfer.handle(reply);
+  }
+}
+
+void PageCopier::start_sweep(Stream& stream) {
   const SegmentInventory::Gaps& gaps = inventory_.get_gaps();
   for (const auto& [segment, gap] :
        std::ranges::subrange(gaps.lower_bound(next_segment_), gaps.end())) {
-    if (backfiller_.can_fill(gap)) continue;
-    sweep_ = {.segment = segment,
-              .closed_snapshot = gaps.lower_bound(segment)->second.closed_snapshot,
-              .next_page = get_first_page(segment)};
+    const auto is_sweeping = [&](const Stream& other) {
+      return other.transfer.is_active() && other.sweep.segment == segment;
+    };
+    if (backfiller_.can_fill(gap) || std::ranges::any_of(streams_, is_sweeping)) continue;
+    stream.sweep = {.segment = segment,
+                    .closed_snapshot = gaps.lower_bound(segment)->second.closed_snapshot,
+                    .next_page = get_first_page(segment),
+                    .reopen_count = database_.get_reopen_count()};
     next_segment_ = segment;
-    request_pages();
-    if (transfer_.is_active()) return;
+    request_pages(stream);
+    if (stream.transfer.is_active()) return;
   }
   next_segment_ = 0;
 }
 
-bool PageCopier::is_source(Snapshot held) const {
-  held.intersect(sweep_.copied);
-  const auto [begin, end] = inventory_.get_gaps().equal_range(sweep_.segment);
+bool PageCopier::is_source(const Sweep& sweep, Snapshot held) const {
+  held.intersect(sweep.copied);
+  const auto [begin, end] = inventory_.get_gaps().equal_range(sweep.segment);
   for (const auto& [segment, gap] : std::ranges::subrange(begin, end)) {
     for (Slot slot = 0; slot < kSlotCount; ++slot) {
       if (gap.missing[slot] > 0 && held[slot] >= gap.missing[slot]) return true;
@@ -68,40 +114,48 @@ bool PageCopier::is_source(Snapshot held) const {
   return false;
 }
 
-void PageCopier::request_pages() {
-  transfer_.request_pages({sweep_.next_page, get_last_page(sweep_.segment)}, sweep_.closed_snapshot,
-                          [this](const Snapshot& held) { return is_source(held); });
+void PageCopier::request_pages(Stream& stream) {
+  const Sweep& sweep = stream.sweep;
+  stream.transfer.request_pages(
+      {sweep.next_page, get_last_page(sweep.segment)}, sweep.closed_snapshot,
+      [this, &sweep](const Snapshot& held) { return is_source(sweep, held); });
 }
 
-void PageCopier::advance_sweep(const CopyPagesReply& reply) {
-  const SegmentId segment = sweep_.segment;
+void PageCopier::advance_sweep(Stream& stream, const CopyPagesReply& reply) {
+  auto& [transfer, sweep] = stream;
+  const SegmentId segment = sweep.segment;
   // The sweep passes only the pages that their source has verified (D3).
   const PageId next_page = reply.damaged_ranges.empty() ? get_next_page(reply.last_page)
                                                         : reply.damaged_ranges.front().first;
-  if (next_page > sweep_.next_page) {
-    sweep_.copied.intersect(reply.held);
-    sweep_.next_page = next_page;
-    sweep_.damaged_reply_count = 0;
-  } else if (++sweep_.damaged_reply_count < kMaxDamagedReplyCount) {
+  if (next_page > sweep.next_page) {
+    sweep.copied.intersect(reply.held);
+    sweep.next_page = next_page;
+    sweep.damaged_reply_count = 0;
+  } else if (++sweep.damaged_reply_count < kMaxDamagedReplyCount) {
     PROBE("pages.copy_met_damaged_source");
-    transfer_.change_source();
+    transfer.change_source();
   } else {
     spdlog::error("cannot copy segment {}: no available replica has page {:x} intact", segment,
                   fmt::underlying(next_page));
     next_segment_ = segment + 1;
     return;
   }
-  if (get_segment(next_page) == segment) {
-    request_pages();
+  // D6: the directory may have lost copied versions that are above its floor.
+  if (sweep.reopen_count != database_.get_reopen_count()) {
+    transfer.cancel_request();
     return;
   }
-  inventory_.record_copy(segment, sweep_.copied);
+  if (get_segment(next_page) == segment) {
+    request_pages(stream);
+    return;
+  }
+  inventory_.record_copy(segment, sweep.copied);
   if (!inventory_.is_complete(segment)) PROBE("pages.copied_from_several_peers");
   if (inventory_.get_gaps().empty()) {
     PROBE("pages.finished_copy");
     spdlog::info("finished copying pages from peers");
   }
-  start_sweep();
+  start_sweep(stream);
 }
 
 void PageCopier::handle(NodeId sender, const CopyPagesRequest& request) {
@@ -120,7 +174,8 @@ void read_copied_pages(const NodeContext& context, PageDatabase& database,
     return make_copy_reply(std::move(scan), request, held);
   };
   database.scan_pages<CopyPagesReply>(request.pages, byte_limit, make_reply,
-                                      require_same_membership(context, std::move(completion)));
+                                      require_same_membership(context, std::move(completion)),
+                                      request.since);
 }
 
 }  // namespace quorate

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "storage/repair/log_backfiller.h"
@@ -13,29 +14,20 @@ void read_copied_pages(const NodeContext& context, PageDatabase& database,
                        Completion<CopyPagesReply> completion);
 
 // Fills the gaps that the LogBackfiller cannot by copying changed pages from the segments' replicas
-// (T2), and serves the peers that copy pages.
+// (T2), and serves the peers that copy pages. It copies several segments at a time, each from
+// another replica.
 class PageCopier {
  public:
-  PageCopier(NodeContext& context, const StorageOptions& options, PageDatabase& database,
-             SegmentInventory& inventory, const LogBackfiller& backfiller,
-             const ClusterProgress& progress)
-      : context_(context),
-        options_(options),
-        database_(database),
-        inventory_(inventory),
-        backfiller_(backfiller),
-        transfer_(context, options, database, progress,
-                  [this](const CopyPagesReply& reply) { advance_sweep(reply); }) {}
+  PageCopier(TransferContext& shared, const StorageOptions& options, SegmentInventory& inventory,
+             const LogBackfiller& backfiller);
 
-  void handle_membership_change() {
-    if (!inventory_.contains(sweep_.segment)) transfer_.cancel_request();
-  }
+  void handle_membership_change();
 
-  [[nodiscard]] std::uint64_t get_copied_bytes() const { return transfer_.get_copied_bytes(); }
+  [[nodiscard]] std::uint64_t get_copied_bytes() const;
 
   void tick();
   void handle(NodeId sender, const CopyPagesRequest& request);
-  void handle(CopyPagesReply& reply) { transfer_.handle(reply); }
+  void handle(CopyPagesReply& reply);
 
  private:
   // One pass over a segment. No single peer need have every log checkpointed far enough, so a gap
@@ -49,23 +41,31 @@ class PageCopier {
     PageId next_page = PageId::kNone;
     // The number of replies whose sender had damage at next_page.
     std::size_t damaged_reply_count = 0;
+    // See PageDatabase::get_reopen_count.
+    std::uint64_t reopen_count = 0;
   };
 
-  // Starts a sweep of the next segment that has a gap and a source.
-  void start_sweep();
-  // Returns whether the sweep still fills a gap if it continues at a replica that holds `held`.
-  [[nodiscard]] bool is_source(Snapshot held) const;
-  void request_pages();
-  void advance_sweep(const CopyPagesReply& reply);
+  struct Stream {
+    Stream(PageCopier& copier, TransferContext& shared, std::size_t source_rank);
+
+    PageTransfer transfer;
+    // The latest sweep. It has ended unless transfer is active.
+    Sweep sweep;
+  };
+
+  // Starts a sweep of the next segment that has a gap, a source and no other sweep.
+  void start_sweep(Stream& stream);
+  // Returns whether sweep still fills a gap if it continues at a replica that holds `held`.
+  [[nodiscard]] bool is_source(const Sweep& sweep, Snapshot held) const;
+  void request_pages(Stream& stream);
+  void advance_sweep(Stream& stream, const CopyPagesReply& reply);
 
   NodeContext& context_;
   const StorageOptions& options_;
   PageDatabase& database_;
   SegmentInventory& inventory_;
   const LogBackfiller& backfiller_;
-  PageTransfer transfer_;
-  // The latest sweep. It has ended unless transfer_ is active.
-  Sweep sweep_;
+  std::deque<Stream> streams_;
   // The segments take turns, so that one without an intact source does not block the others.
   SegmentId next_segment_ = 0;
 };

@@ -9,12 +9,10 @@ namespace quorate {
 // damage, with another source each time, so no replica needs to be intact as a whole.
 class PageRepairer {
  public:
-  PageRepairer(NodeContext& context, const StorageOptions& options, PageDatabase& database,
-               const SegmentInventory& inventory, const ClusterProgress& progress)
-      : database_(database),
+  PageRepairer(TransferContext& shared, const SegmentInventory& inventory)
+      : database_(shared.database),
         inventory_(inventory),
-        transfer_(context, options, database, progress,
-                  [this](const CopyPagesReply& reply) { record_copy(reply); }) {}
+        transfer_(shared, [this](const CopyPagesReply& reply) { record_copy(reply); }) {}
 
   [[nodiscard]] std::uint64_t get_copied_bytes() const { return transfer_.get_copied_bytes(); }
 

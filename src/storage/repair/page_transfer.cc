@@ -9,6 +9,8 @@ constexpr std::uint64_t kMinTimeoutTicks = 25;
 constexpr std::uint64_t kMaxTimeoutTicks = 100;
 // Keeps replicas that all lack a page from asking each other in a tight loop.
 constexpr Duration kSourceChangeDelay = std::chrono::milliseconds(100);
+// A batch below this fraction of the full size is not worth a file of its own in the last level.
+constexpr std::size_t kMaxLoadDivisor = 32;
 
 }  // namespace
 
@@ -17,11 +19,21 @@ void PageTransfer::request_pages(PageRange pages, const Snapshot& since, SourceF
   const MonotonicTime now = context_.get_time();
   request_ = {.message = {.nonce = nonce, .pages = pages, .since = since},
               .is_source = std::move(is_source),
-              .start_time = std::max(now, next_request_time_)};
+              .start_time = std::max(shared_.pacer.get_next_request_time(), next_request_time_)};
   if (!choose_source()) return;
   context_.get_loop().schedule(request_->start_time - now, [this, nonce] {
     if (is_current(nonce)) send_request();
   });
+}
+
+void PageTransfer::cancel_request() {
+  request_.reset();
+  clear_batch();
+}
+
+void PageTransfer::clear_batch() {
+  if (!batch_->empty()) batch_ = std::make_shared<std::vector<CopiedPage>>();
+  batched_bytes_ = 0;
 }
 
 void PageTransfer::change_source() {
@@ -33,7 +45,8 @@ std::optional<NodeId> PageTransfer::choose_source() {
   const SegmentId segment = get_segment(request_->message.pages.first);
   absl::InlinedVector<NodeId, kReplicaCount> sources;
   for (const NodeId node : context_.get_placement().get_segment_sources(segment)) {
-    if (node != context_.get_self() && request_->is_source(progress_.get_held(node, segment))) {
+    if (node != context_.get_self() &&
+        request_->is_source(shared_.progress.get_held(node, segment))) {
       sources.push_back(node);
     }
   }
@@ -45,6 +58,8 @@ std::optional<NodeId> PageTransfer::choose_source() {
 void PageTransfer::send_request() {
   const std::optional<NodeId> source = choose_source();
   if (!source) return;
+  request_->source = *source;
+  request_->send_time = context_.get_time();
   request_->timeout_tick =
       context_.get_tick_count() + std::clamp<std::uint64_t>(2 * reply_delay_ / kTickInterval,
                                                             kMinTimeoutTicks, kMaxTimeoutTicks);
@@ -53,7 +68,7 @@ void PageTransfer::send_request() {
 }
 
 void PageTransfer::tick() {
-  if (!request_ || !request_->timeout_tick || is_importing_ || !database_.is_open() ||
+  if (!request_ || !request_->timeout_tick || is_importing_ || !shared_.database.is_open() ||
       context_.get_tick_count() < *request_->timeout_tick) {
     return;
   }
@@ -64,25 +79,42 @@ void PageTransfer::tick() {
 void PageTransfer::handle(CopyPagesReply& reply) {
   if (!is_current(reply.nonce) || is_importing_) return;
   reply_delay_ = context_.get_time() - request_->start_time;
-  next_request_time_ = request_->start_time + Duration(std::chrono::seconds(1)) *
-                                                  reply.scanned_bytes /
-                                                  options_.copy_bytes_per_second;
-  std::vector<CopiedPage> pages = std::exchange(reply.pages, {});
-  for (const CopiedPage& page : pages) {
-    copied_bytes_ += page.history.size();
+  shared_.pacer.record_reply(request_->source, request_->send_time);
+  shared_.pacer.record_bytes(reply.scanned_bytes, request_->start_time);
+  const PageRange requested = request_->message.pages;
+  // After a failed write, the batch ends in an earlier reply to the same request.
+  for (; !batch_->empty() && batch_->back().page >= requested.first; batch_->pop_back()) {
+    batched_bytes_ -= batch_->back().history.size();
   }
-  auto finish = [this, reply](const Result<void>& result) {
+  for (CopiedPage& page : std::exchange(reply.pages, {})) {
+    copied_bytes_ += page.history.size();
+    batched_bytes_ += page.history.size();
+    batch_->push_back(std::move(page));
+  }
+  const bool is_batch_complete = batched_bytes_ >= batch_bytes_ ||
+                                 reply.last_page >= requested.last || !reply.damaged_ranges.empty();
+  is_batch_complete && !batch_->empty() ? store_batch(reply) : finish_request(reply);
+}
+
+void PageTransfer::store_batch(const CopyPagesReply& reply) {
+  auto finish = [this, reply, start_time = context_.get_time()](const Result<void>& result) {
     is_importing_ = false;
     if (!result || !is_current(reply.nonce)) return;
-    request_.reset();
-    on_reply_(reply);
+    shared_.pacer.record_work(context_.get_time() - start_time);
+    clear_batch();
+    finish_request(reply);
   };
   is_importing_ = true;
-  if (pages.empty()) {
-    finish({});
+  if (batch_bytes_ > 0 && batched_bytes_ >= batch_bytes_ / kMaxLoadDivisor) {
+    shared_.database.load_pages(batch_, std::move(finish));
   } else {
-    database_.import_pages(std::move(pages), std::move(finish));
+    shared_.database.import_pages(*batch_, std::move(finish));
   }
+}
+
+void PageTransfer::finish_request(const CopyPagesReply& reply) {
+  request_.reset();
+  on_reply_(reply);
 }
 
 }  // namespace quorate

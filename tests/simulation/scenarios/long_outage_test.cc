@@ -133,6 +133,95 @@ TEST_F(LongOutageTest, PagesThatWereReadBeforeAGapDoNotFillIt) {
   expect_recovery(std::int64_t{2} * kCommitCount);
 }
 
+// Nodes 0 and 3 miss the first commits, 1 and 4 the later ones, and then 2 and 5 fail.
+class TwoZonesWithGapsTest : public LongOutageTest {
+ protected:
+  void SetUp() override {
+    LongOutageTest::SetUp();
+    add_rule<CopyPagesRequest>(kAnyNode, kAnyNode, [](const Envelope& envelope) {
+      const PageRange pages = envelope.get_if<CopyPagesRequest>()->pages;
+      return pages.first == pages.last;
+    });
+    for (const Nodes& zone : {select_storage({0, 3}), select_storage({1, 4})}) {
+      commit_without(zone);
+      restart(zone);
+    }
+    run_for(2s);
+  }
+};
+
+TEST_F(TwoZonesWithGapsTest, ReadsContinueWithoutACompleteReplica) {
+  crash(select_storage({2, 5}));
+  restart({kWriterC});
+  run_for(1s);
+  EXPECT_EQ(read_number(kWriterC, kX), 2 * kCommitCount);
+  EXPECT_FALSE(get_storage_status(kReturningNode).is_serving_pages);
+}
+
+TEST_F(TwoZonesWithGapsTest, HistoryFromASourceWithTheSameGapIsNotServed) {
+  crash(select_storage({2, 3, 5}));
+  restart(select_storage({3}));
+  drop<PageRequest>(kAnyNode, get_other_storage({kReturningNode}));
+  // Node 3 answers in place of the chosen source, as if that had restarted from an older disk.
+  add_rule<CopyPagesRequest>({kReturningNode}, kAnyNode, [this](const Envelope& envelope) {
+    const PageRange pages = envelope.get_if<CopyPagesRequest>()->pages;
+    if (pages.first == pages.last) {
+      get_cluster().get_network().inject(envelope.sender, get_storage_id(3), std::string(envelope.encoded), 1ms);
+    }
+    return false;
+  });
+  restart({kWriterC});
+  run_for(4s);
+  EXPECT_EQ(read_number(kWriterC, kX), std::nullopt);
+}
+
+class ManySegmentsTest : public LongOutageTest {
+  void adjust_options(ClusterOptions& options) override {
+    LongOutageTest::adjust_options(options);
+    options.segment_count = 100;
+  }
+
+ protected:
+  // Returns the time between the first and the last request of an empty node's copy.
+  Duration measure_copy(bool has_commits) {
+    wipe({kReturningNode});
+    restart({kReturningNode});
+    std::vector<Time> times;
+    const RuleId rule = add_rule<CopyPagesRequest>(kAnyNode, kAnyNode, [&](const Envelope& /*envelope*/) {
+      times.push_back(get_time());
+      return true;
+    });
+    while (has_commits && !get_cluster().is_ready(kReturningNode)) {
+      commit(kWriterA, plan_increment({kX}));
+    }
+    wait_until_ready({kReturningNode});
+    remove_rule(rule);
+    return times.back() - times.front();
+  }
+};
+
+TEST_F(ManySegmentsTest, EmptyNodeCopiesFromEveryPeerAtOnce) {
+  expect_steady_commits();
+  std::set<NodeId> sources;
+  add_rule<CopyPagesRequest>({kReturningNode}, kAnyNode, [&](const Envelope& envelope) {
+    sources.insert(envelope.destination);
+    return true;
+  });
+  hold<CopyPagesReply>(kAnyNode, kAnyNode);
+  wipe({kReturningNode});
+  restart({kReturningNode});
+  wait_until([&] { return !sources.empty(); });
+  run_for(100ms);
+  EXPECT_EQ(sources.size(), kReplicaCount - 1);
+}
+
+TEST_F(ManySegmentsTest, CopyYieldsToCommits) {
+  expect_steady_commits();
+  const Duration idle_duration = measure_copy(/*has_commits=*/false);
+  run_for(2s);
+  EXPECT_GT(measure_copy(/*has_commits=*/true), 3 * idle_duration);
+}
+
 class HotPageInGapTest : public LongOutageTest {
   void adjust_options(ClusterOptions& options) override {
     LongOutageTest::adjust_options(options);

@@ -1,0 +1,56 @@
+#include "storage/repair/gap_reader.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+
+#include "base/probe.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t kMaxRequestCount = 4096;
+constexpr std::uint64_t kTimeoutTicks = 50;
+
+}  // namespace
+
+bool GapReader::covers_gaps(SegmentId segment, const Snapshot& held) const {
+  const auto [begin, end] = inventory_.get_gaps().equal_range(segment);
+  return inventory_.contains(segment) && std::all_of(begin, end, [&](const auto& entry) {
+           return held.includes(entry.second.missing);
+         });
+}
+
+bool GapReader::request_history(PageId page, HistoryHandler on_history) {
+  const SegmentId segment = get_segment(page);
+  absl::InlinedVector<NodeId, kReplicaCount> sources;
+  for (const NodeId node : context_.get_placement().get_segment_replicas(segment)) {
+    if (node == context_.get_self() || !progress_.has_recent_report(node)) continue;
+    if (progress_.is_complete(node, segment)) return false;
+    if (covers_gaps(segment, progress_.get_held(node, segment))) sources.push_back(node);
+  }
+  if (sources.empty() || requests_.size() == kMaxRequestCount) return false;
+  const Nonce nonce = context_.get_loop().generate_random();
+  requests_[nonce] = {segment, context_.get_tick_count() + kTimeoutTicks, std::move(on_history)};
+  context_.send(sources[nonce % sources.size()],
+                CopyPagesRequest{.nonce = nonce, .pages = {page, page}});
+  return true;
+}
+
+void GapReader::tick() {
+  std::erase_if(requests_, [&](const auto& entry) {
+    return context_.get_tick_count() >= entry.second.timeout_tick;
+  });
+}
+
+void GapReader::handle(CopyPagesReply& reply) {
+  auto request = requests_.extract(reply.nonce);
+  if (!request || !reply.damaged_ranges.empty() ||
+      !covers_gaps(request.mapped().segment, reply.held)) {
+    return;
+  }
+  PROBE("pages.read_across_gap");
+  request.mapped().on_history(reply.pages.empty() ? "" : std::move(reply.pages.front().history));
+}
+
+}  // namespace quorate
