@@ -49,6 +49,8 @@ struct NodeReport {
   std::optional<DiskSummary> disk;
   // Where ControlRequest::rollback_check continues, unless it has reached the last page.
   std::optional<PageId> next_unchecked_page;
+  // The answer to ControlRequest::cold_log_check.
+  LogIndex cold_entry_count = 0;
   // The answer to ControlRequest::backup.
   BackupReply backup;
   // These tell the process from that of a copy of its cluster with the same addresses.
@@ -93,6 +95,8 @@ struct ControlRequest {
   std::optional<ForcedRestartPlan> forced_restart;
   // Fails unless the first pages from first_page on can return to the snapshot. Changes nothing.
   std::optional<DigestRequest> rollback_check;
+  // Reads some of the entries after this one from the cold log.
+  std::optional<EntryId> cold_log_check;
   // For a storage node. The report then has nothing but the answer.
   std::optional<BackupRequest> backup;
   std::optional<RestoreRequest> restore;

@@ -188,6 +188,9 @@ class NodeProcess {
     }
     if (request->describes_disk)
       reply.report.disk = service_->get_disk_summary(request->available_entries);
+    if (request->cold_log_check) {
+      reply.report.cold_entry_count = service_->count_cold_entries(*request->cold_log_check);
+    }
     if (request->rollback_check) {
       const Result<std::optional<PageId>> next_page = check_rollback(*request->rollback_check);
       if (!next_page) return {.error = next_page.error()->message};

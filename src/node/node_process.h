@@ -64,6 +64,9 @@ class NodeService {
     return make_error(ErrorCode::kFeatureNotSupported, "only a writer changes the membership");
   }
 
+  // See ControlRequest::cold_log_check. Suspends the calling fiber.
+  virtual LogIndex count_cold_entries(EntryId /*previous*/) { return 0; }
+
   // See StorageNode.
   [[nodiscard]] virtual std::optional<DiskSummary> get_disk_summary(
       const Snapshot& /*available*/) const {

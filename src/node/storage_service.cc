@@ -6,7 +6,7 @@
 #include "node/writer_time_file.h"
 #include "platform/file_disk.h"
 #include "platform/rocksdb_store.h"
-#include "runtime/fiber.h"
+#include "runtime/completion_waiter.h"
 #include "storage/storage_node.h"
 
 namespace quorate {
@@ -15,6 +15,7 @@ namespace {
 constexpr std::uint32_t kDefaultCacheMb = 256;
 constexpr Duration kReadinessPollInterval = std::chrono::milliseconds(10);
 constexpr Duration kSpacePollInterval = std::chrono::milliseconds(500);
+constexpr std::size_t kColdLogCheckBytes = std::size_t{16} << 20U;
 constexpr std::uintmax_t kDefaultReservePercent = 15;
 
 StorageOptions get_storage_options(const NodeEnvironment& environment) {
@@ -158,6 +159,12 @@ class StorageService final : public NodeService {
   [[nodiscard]] std::optional<DiskSummary> get_disk_summary(
       const Snapshot& available) const override {
     return node_.get_disk_summary(available);
+  }
+  LogIndex count_cold_entries(EntryId previous) override {
+    const auto entries = wait_for_completion<std::vector<LogEntry>>([&](auto completion) {
+      node_.read_cold_entries(previous, kColdLogCheckBytes, std::move(completion));
+    });
+    return entries ? entries->size() : 0;
   }
   void suspend_appends() override { node_.suspend_appends(); }
   Result<void> force_restart(const ForcedRestartPlan& plan) override {

@@ -34,7 +34,7 @@ SegmentReplica::SegmentReplica(NodeContext& context, const StorageOptions& optio
       bulk_transfers_{
           context, database, progress, {context, ranking_, options.copy_bytes_per_second}},
       urgent_transfers_(bulk_transfers_),
-      backfiller_(context, pages_, inventory_, bulk_transfers_.pacer),
+      backfiller_(bulk_transfers_, pages_, inventory_),
       copier_(bulk_transfers_, options, inventory_, backfiller_),
       hot_page_copier_(urgent_transfers_, options, inventory_),
       repairer_(urgent_transfers_, inventory_),

@@ -101,6 +101,10 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
 
   // Returns nothing until the page store is open. See LogSummary for available.
   [[nodiscard]] std::optional<DiskSummary> get_disk_summary(const Snapshot& available) const;
+  void read_cold_entries(EntryId previous, std::size_t byte_limit,
+                         Completion<std::vector<LogEntry>> completion) {
+    logs_.read_cold_entries(previous, byte_limit, std::move(completion));
+  }
   // Refuses appends until the next forced restart, or for 10 s. An entry that arrived after the
   // planning of that restart would make only some nodes refuse it.
   void suspend_appends();

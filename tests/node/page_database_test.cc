@@ -165,9 +165,12 @@ class ChangedPagesTest : public PageDatabaseTest {
 
   // Returns the number of bytes read.
   std::size_t expect_changed_page(const Snapshot& since) {
-    const PageScan scan = await_completion<PageScan>(loop_, [&](Completion<PageScan> completion) {
-      database_->scan_pages<PageScan>({kPage, PageId{kPageCount}}, SIZE_MAX, [](PageScan result) { return result; }, std::move(completion), since);
-    }).value();
+    const PageScan scan =
+        await_completion<PageScan>(loop_, [&](Completion<PageScan> completion) {
+          database_->scan_pages<PageScan>(
+              {kPage, PageId{kPageCount}}, SIZE_MAX, [](PageScan result) { return result; },
+              std::move(completion), since);
+        }).value();
     EXPECT_EQ(scan.range.last, PageId{kPageCount});
     EXPECT_TRUE(scan.pages.size() == 1 && scan.pages.front().page == kPage);
     return scan.byte_count;

@@ -181,7 +181,14 @@ Result<ForcedRestartPlan> plan_from_disks(const ClusterConfig& config,
       call_participants(config, nodes, {.describes_disk = true, .available_entries = available}));
   const DiskSummaries disks = TRY(collect_disks(participants));
   if (find_available_entries(disks) != available) return make_growth_refusal();
-  return plan_forced_restart(participants.front().report.membership, disks, std::random_device()());
+  const auto count_cold_entries = [&](NodeId node, EntryId previous) -> Result<LogIndex> {
+    const NodeConfig& holder = *std::ranges::find(nodes, node, &NodeConfig::id);
+    return TRY(call_participants(config, {holder}, {.cold_log_check = previous}))
+        .front()
+        .report.cold_entry_count;
+  };
+  return plan_forced_restart(participants.front().report.membership, disks, std::random_device()(),
+                             count_cold_entries);
 }
 
 // A survivor that a repair had replaced cannot take part, because it has an earlier membership

@@ -313,18 +313,28 @@ void LogStore::handle(NodeId sender, const BackfillRequest& request) {
     context_.send(sender, create_backfill_reply(request, entries));
     return;
   }
-  const auto send_reply = [this, sender, request](Result<std::vector<LogEntry>> entries) {
-    const CommitLog* const current = find_entries(request.slot);
-    if (!entries || current == nullptr) return;
-    // E4: the files may have outlived the WAL that they came from.
-    if (!entries->empty()) {
+  read_cold_entries({request.slot, request.after_index}, options_.transfer_bytes,
+                    [this, sender, request](const Result<std::vector<LogEntry>>& entries) {
+                      if (entries) context_.send(sender, create_backfill_reply(request, *entries));
+                    });
+}
+
+void LogStore::read_cold_entries(EntryId previous, std::size_t byte_limit,
+                                 Completion<std::vector<LogEntry>> completion) {
+  auto check_history = [this, slot = previous.slot, completion = std::move(completion)](
+                           Result<std::vector<LogEntry>> entries) mutable {
+    const CommitLog* const current = find_entries(slot);
+    if (current == nullptr) {
+      entries = make_error(ErrorCode::kUnavailable, "the node has no replica of log {}", slot);
+    } else if (entries && !entries->empty()) {
+      // E4: the files may have outlived the WAL that they came from.
       const EntryHeader& last = entries->back().header;
       const LogHistory stored = make_entry_history(last.position, last.low_water_mark);
       if (current->get_history().conflicts_with(stored)) entries->clear();
     }
-    context_.send(sender, create_backfill_reply(request, *entries));
+    completion(std::move(entries));
   };
-  cold_logs_.read_entries(request.slot, request.after_index, options_.transfer_bytes, send_reply);
+  cold_logs_.read_entries(previous.slot, previous.index, byte_limit, std::move(check_history));
 }
 
 void LogStore::handle_long_transfer(NodeId peer) {

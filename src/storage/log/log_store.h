@@ -92,6 +92,9 @@ class LogStore {
   // checkpoint is that of this node's page store.
   void tick(const Checkpoint& checkpoint);
   void handle(NodeId sender, const BackfillRequest& request);
+  // See ColdLogStore::read_entries. Returns no entries of another history.
+  void read_cold_entries(EntryId previous, std::size_t byte_limit,
+                         Completion<std::vector<LogEntry>> completion);
   void handle_disconnect(NodeId peer);
   void handle_long_transfer(NodeId peer);
 

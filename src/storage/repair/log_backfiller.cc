@@ -42,12 +42,15 @@ BackfillReply create_backfill_reply(const BackfillRequest& request,
   return reply;
 }
 
-LogBackfiller::LogBackfiller(NodeContext& context, PageStore& pages, SegmentInventory& inventory,
-                             RepairPacer& pacer)
-    : context_(context), pages_(pages), inventory_(inventory), pacer_(pacer) {
+LogBackfiller::LogBackfiller(TransferContext& shared, PageStore& pages, SegmentInventory& inventory)
+    : context_(shared.node),
+      pages_(pages),
+      inventory_(inventory),
+      progress_(shared.progress),
+      pacer_(shared.pacer) {
   // Spreads the readers of each log over its replicas.
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
-    logs_.at(slot).source_index = (slot + get_node_index(context.get_self())) % kReplicaCount;
+    logs_.at(slot).source_index = (slot + get_node_index(context_.get_self())) % kReplicaCount;
   }
 }
 
@@ -120,15 +123,31 @@ void LogBackfiller::send_request(const Log& log, Request& request) {
   context_.send(replicas.at(log.source_index), request.message);
 }
 
+bool LogBackfiller::has_page_source(const BackfillRequest& request) const {
+  return std::ranges::any_of(request.segments, [&](SegmentId segment) {
+    return std::ranges::any_of(
+        context_.get_placement().get_segment_sources(segment), [&](NodeId node) {
+          return progress_.get_held(node, segment)[request.slot] >= request.last_index;
+        });
+  });
+}
+
 void LogBackfiller::change_source(Log& log, Request& request) {
   // Timeouts alone may mean that this node is disconnected.
-  if (request.refusals.all() ||
-      (request.send_count >= kReplicaCount && request.refusals.count() >= kQuorum)) {
+  const bool is_refused = request.refusals.all() || (request.send_count >= kReplicaCount &&
+                                                     request.refusals.count() >= kQuorum);
+  // Giving up lets the peers delete their cold logs, which may hold the only copy.
+  if (is_refused && has_page_source(request.message)) {
     PROBE("backfill.found_no_source");
     log.unavailable_index = request.message.after_index + 1;
     spdlog::info("log {}: no available replica has entry {}, so the node copies pages",
                  request.message.slot, log.unavailable_index);
     log.request.reset();
+    return;
+  }
+  if (request.refusals.all()) {
+    // The timeout starts the next round.
+    request.refusals.reset();
     return;
   }
   do {

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "storage/pages/page_store.h"
-#include "storage/repair/repair_pacer.h"
+#include "storage/repair/page_transfer.h"
 #include "storage/repair/segment_inventory.h"
 
 namespace quorate {
@@ -17,8 +17,7 @@ namespace quorate {
 // It has one request open per log.
 class LogBackfiller {
  public:
-  LogBackfiller(NodeContext& context, PageStore& pages, SegmentInventory& inventory,
-                RepairPacer& pacer);
+  LogBackfiller(TransferContext& shared, PageStore& pages, SegmentInventory& inventory);
 
   // Returns false if gap needs a page copy instead.
   [[nodiscard]] bool can_fill(const SegmentGap& gap) const;
@@ -52,6 +51,7 @@ class LogBackfiller {
 
   void start_request(Slot slot);
   void send_request(const Log& log, Request& request);
+  [[nodiscard]] bool has_page_source(const BackfillRequest& request) const;
   // Asks the next replica, or gives up.
   void change_source(Log& log, Request& request);
   void apply_reply(const BackfillRequest& request, const BackfillReply& reply);
@@ -59,6 +59,7 @@ class LogBackfiller {
   NodeContext& context_;
   PageStore& pages_;
   SegmentInventory& inventory_;
+  const ClusterProgress& progress_;
   RepairPacer& pacer_;
   std::array<Log, kSlotCount> logs_{};
   std::uint64_t copied_bytes_ = 0;

@@ -121,11 +121,53 @@ Result<void> check_quorums(const PresentLogs& logs, const LogPositions& held) {
   return {};
 }
 
+// Finds out whether backfills (T4) can bring a page store up to the entries in the WALs.
+class BackfillCheck {
+ public:
+  BackfillCheck(const DiskSummaries& disks, const Snapshot& truncated,
+                const ColdLogCheck& count_cold_entries)
+      : disks_(disks), truncated_(truncated), count_cold_entries_(count_cold_entries) {}
+
+  Result<bool> can_continue(const Checkpoint& checkpoint, SegmentId segment) {
+    const Snapshot held = checkpoint.get_held(segment);
+    if (held == Snapshot()) return false;
+    // See LogBackfiller::can_fill.
+    bool requests_backfill = checkpoint.closed_snapshot != Snapshot();
+    for (Slot slot = 0; slot < kSlotCount; ++slot) {
+      if (!TRY(can_read_after({slot, held[slot]}))) return false;
+      requests_backfill |= held[slot] > 0 && held[slot] < truncated_[slot];
+    }
+    return requests_backfill;
+  }
+
+ private:
+  Result<bool> can_read_after(EntryId start) {
+    LogIndex& verified_index = verified_[start.slot];
+    for (EntryId previous = start; previous.index < verified_index;) {
+      const LogIndex initial_index = previous.index;
+      for (const auto& [node, disk] : disks_) {
+        if (std::ranges::count(disk.logs, start.slot, &LogSummary::slot) == 0) continue;
+        previous.index += TRY(count_cold_entries_(node, previous));
+      }
+      if (previous.index == initial_index) return false;
+    }
+    verified_index = std::min(verified_index, start.index);
+    return true;
+  }
+
+  const DiskSummaries& disks_;
+  Snapshot truncated_;
+  const ColdLogCheck& count_cold_entries_;
+  // Every later entry is readable.
+  Snapshot verified_ = truncated_;
+};
+
 Result<void> check_segments(const Placement& placement, const PresentLogs& logs,
-                            const DiskSummaries& disks) {
+                            const DiskSummaries& disks, const ColdLogCheck& count_cold_entries) {
   Snapshot truncated;
   std::ranges::transform(logs, truncated.indexes.begin(),
                          [](const PresentLog& log) { return log.base_index.value_or(0); });
+  BackfillCheck backfills(disks, truncated, count_cold_entries);
   for (std::uint32_t segment = 0; segment < placement.get_segment_count(); ++segment) {
     const std::size_t replica_count = std::ranges::count_if(
         placement.get_segment_replicas(segment), [&](NodeId node) { return disks.contains(node); });
@@ -139,7 +181,12 @@ Result<void> check_segments(const Placement& placement, const PresentLogs& logs,
         if (disks.contains(node)) held.unite(disks.at(node).checkpoint.get_held(segment, held));
       }
     }
-    if (!held.includes(truncated)) {
+    bool is_continued = held.includes(truncated);
+    for (const NodeId node : placement.get_segment_replicas(segment)) {
+      if (is_continued || !disks.contains(node)) continue;
+      is_continued = TRY(backfills.can_continue(disks.at(node).checkpoint, segment));
+    }
+    if (!is_continued) {
       return make_restart_refusal(fmt::format(
           "no remaining replica of segment {} has the pages that the logs continue. Bring back "
           "another of its disks, or restore a backup",
@@ -196,7 +243,8 @@ Snapshot find_available_entries(const DiskSummaries& disks) {
 }
 
 Result<ForcedRestartPlan> plan_forced_restart(const Membership& membership,
-                                              const DiskSummaries& disks, std::uint64_t id) {
+                                              const DiskSummaries& disks, std::uint64_t id,
+                                              const ColdLogCheck& count_cold_entries) {
   ForcedRestartList list;
   ForcedRestart restart{.membership_version = membership.version, .id = id};
   const LogPositions held = find_held_positions(disks);
@@ -214,7 +262,7 @@ Result<ForcedRestartPlan> plan_forced_restart(const Membership& membership,
   });
   TRY(check_quorums(logs, held));
   TRY(check_histories(membership, logs, disks));
-  TRY(check_segments(Placement(membership), logs, disks));
+  TRY(check_segments(Placement(membership), logs, disks, count_cold_entries));
   TRY(check_dependencies(membership, logs, disks, restart));
   for (const Member& member : membership.members) {
     if (!member.info.slot && !disks.contains(member.info.id)) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -45,11 +46,17 @@ struct ForcedRestartPlan {
 // Returns the entries up to the highest last position of each log.
 [[nodiscard]] Snapshot find_available_entries(const DiskSummaries& disks);
 
+// Returns how many of the entries after `previous` one read of node's cold log yields.
+using ColdLogCheck = std::function<Result<LogIndex>(NodeId node, EntryId previous)>;
+
 // Plans a restart of every log from the disks of the given storage nodes alone (R5), or returns why
 // those nodes cannot continue by themselves. Requires that they all have membership, and a random
 // id.
-Result<ForcedRestartPlan> plan_forced_restart(const Membership& membership,
-                                              const DiskSummaries& disks, std::uint64_t id);
+Result<ForcedRestartPlan> plan_forced_restart(
+    const Membership& membership, const DiskSummaries& disks, std::uint64_t id,
+    const ColdLogCheck& count_cold_entries = [](NodeId /*node*/, EntryId /*previous*/) {
+      return 0;
+    });
 
 // Returns whether plan, which was made from disks, keeps every entry of another disk.
 [[nodiscard]] bool keeps_all_entries(const ForcedRestartPlan& plan, const DiskSummaries& disks,

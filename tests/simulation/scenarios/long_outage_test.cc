@@ -166,7 +166,8 @@ TEST_F(TwoZonesWithGapsTest, HistoryFromASourceWithTheSameGapIsNotServed) {
   add_rule<CopyPagesRequest>({kReturningNode}, kAnyNode, [this](const Envelope& envelope) {
     const PageRange pages = envelope.get_if<CopyPagesRequest>()->pages;
     if (pages.first == pages.last) {
-      get_cluster().get_network().inject(envelope.sender, get_storage_id(3), std::string(envelope.encoded), 1ms);
+      get_cluster().get_network().inject(envelope.sender, get_storage_id(3),
+                                         std::string(envelope.encoded), 1ms);
     }
     return false;
   });
@@ -187,10 +188,11 @@ class ManySegmentsTest : public LongOutageTest {
     wipe({kReturningNode});
     restart({kReturningNode});
     std::vector<Time> times;
-    const RuleId rule = add_rule<CopyPagesRequest>(kAnyNode, kAnyNode, [&](const Envelope& /*envelope*/) {
-      times.push_back(get_time());
-      return true;
-    });
+    const RuleId rule =
+        add_rule<CopyPagesRequest>(kAnyNode, kAnyNode, [&](const Envelope& /*envelope*/) {
+          times.push_back(get_time());
+          return true;
+        });
     while (has_commits && !get_cluster().is_ready(kReturningNode)) {
       commit(kWriterA, plan_increment({kX}));
     }

@@ -2,7 +2,7 @@
 
 storage-1 dies, and 40 MB of commits follow, far below log_retention_mb. Then storage-2 loses its
 pages/, and four nodes lose their disks. The pages/ of storage-1 and the wal/ of storage-2 hold
-every commit, but force-restart reads no cold log. --control omits the 40 MB.
+every commit, so force-restart must read the cold log. --control omits the 40 MB.
 """
 import argparse
 import shutil
