@@ -22,6 +22,17 @@ loaded machine; each row is the gain of its own rule.
 | A condition on the partition key of a window | 179 | 0.2 | 0.4 | It passes the window |
 | `row_number() OVER (ORDER BY id) ... LIMIT 10` | 69 | Not timed | 0.3 | The window reads only the rows that it needs |
 
+A second set was timed in the same way, without PostgreSQL, before and after one commit.
+
+| Query | Before | After | Rule |
+|---|--:|--:|---|
+| 30,000 rows, and 20,000 values as parameters: `= ANY`; `<> ALL`; `IN` | 2,053; 1,890; 1,537 | 16; 15; 19 | The list is sorted once per execution |
+| A join to 2,000 parents `WHERE is_blocked` | 19 | 0.5 | A boolean column is an equality |
+| 200 ranges joined by `OR` | 776 | 0.7 | Against a scan of the table, a union counts as five searches |
+| `FULL JOIN ... WHERE b.id = 5` | 76 | 0.1 | It becomes a left join |
+| `row_number() OVER (ORDER BY id) <= 10` | 29 | 0.1 | The bound is a limit |
+| `id = coalesce($1, id)`; with NULL | 16; 18 | 0.1; 32 | It implies an optional filter |
+
 ## Decisions
 
 **Local time bounds are inexact.** A cast from `timestamp` to `timestamptz` is not monotonic around a
@@ -38,3 +49,6 @@ under a `LIMIT` with an equality filter look slower than sorting the table.
 ## Still slow
 
 `NOT IN (SELECT ...)` and `IS NOT DISTINCT FROM` read a whole table, as they do in PostgreSQL.
+
+`flag OR EXISTS (...)` with an unindexed equality scans the subquery for each row. Hashing it as an `IN` was not built: that hash
+table does not spill, so a query with one outer row and a large inner table would start to fail. It needs a join that marks rows.

@@ -234,19 +234,16 @@ Result<Expression> make_range_test(StatementState& state, const Row& subject, co
                          std::move(upper_test));
 }
 
-// Allows a binary search if the array of `= ANY` is a constant.
+// Allows a binary search if the array of a membership test is a constant.
 void sort_constant_array(plan::ArrayComparison& comparison, Expression& array) {
-  const plan::Comparison* equality = get_equality(comparison.predicate);
+  const std::optional<TypeId> type = comparison.get_membership_type();
   auto* constant = std::get_if<plan::Constant>(&array.node);
-  if (equality == nullptr || comparison.is_all || constant == nullptr ||
-      constant->value.is_null()) {
-    return;
-  }
+  if (!type || constant == nullptr || constant->value.is_null()) return;
   const std::span<const Value> unsorted = constant->value.get_array();
   std::vector<Value> elements(unsorted.begin(), unsorted.end());
   call_in_background_if(elements.size() > kMaxForegroundSortSize, [&] {
     std::ranges::sort(elements, [&](const Value& left, const Value& right) {
-      return std::is_lt(compare_values(equality->type, left, right));
+      return std::is_lt(compare_values(*type, left, right));
     });
   });
   constant->value = Value::from_array(std::move(elements));

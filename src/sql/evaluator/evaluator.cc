@@ -16,6 +16,10 @@ Truth make_truth(bool value) {
   return value ? Truth::kTrue : Truth::kFalse;
 }
 
+Truth negate_truth(Truth truth) {
+  return truth == Truth::kNull ? truth : make_truth(truth == Truth::kFalse);
+}
+
 Truth get_truth(const Value& value) {
   return value.is_null() ? Truth::kNull : make_truth(value.get_bool());
 }
@@ -42,14 +46,44 @@ Result<Truth> combine_operands(ExpressionFrame& frame, const Expression& express
   return combine(values[0], values[1]);
 }
 
+auto make_less(TypeId type) {
+  return [type](const Value& left, const Value& right) {
+    return std::is_lt(compare_values(type, left, right));
+  };
+}
+
+// A merge sort, so that the execution can yield or be cancelled between merges.
+Result<void> sort_elements(ExpressionFrame& frame, TypeId type, std::span<Value> elements) {
+  constexpr std::size_t kMaxRunLength = 1024;
+  if (elements.size() <= kMaxRunLength) {
+    std::ranges::sort(elements, make_less(type));
+  } else {
+    const std::span<Value> first_half = elements.first(elements.size() / 2);
+    const std::span<Value> second_half = elements.subspan(first_half.size());
+    TRY(sort_elements(frame, type, first_half));
+    TRY(sort_elements(frame, type, second_half));
+    std::vector<Value> merged;
+    merged.reserve(elements.size());
+    std::ranges::merge(first_half, second_half, std::back_inserter(merged), make_less(type));
+    std::ranges::move(merged, elements.begin());
+  }
+  return frame.count_elements(elements.size());
+}
+
+Result<Value> compute_cached_value(ExpressionFrame& frame, plan::CachedValue cache,
+                                   const Expression& operand) {
+  Value value = TRY(evaluate_expression(frame, operand));
+  if (!cache.sorted_element_type || value.is_null()) return value;
+  std::vector<Value> elements(value.get_array().begin(), value.get_array().end());
+  TRY(sort_elements(frame, *cache.sorted_element_type, elements));
+  return Value::from_array(std::move(elements));
+}
+
 // Requires that NULLs are last in elements.
 Truth search_sorted_array(TypeId type, const Value& value, Row elements) {
   if (elements.empty()) return Truth::kFalse;
   if (value.is_null()) return Truth::kNull;
-  const bool is_found =
-      std::ranges::binary_search(elements, value, [&](const Value& left, const Value& right) {
-        return std::is_lt(compare_values(type, left, right));
-      });
+  const bool is_found = std::ranges::binary_search(elements, value, make_less(type));
   return !is_found && elements.back().is_null() ? Truth::kNull : make_truth(is_found);
 }
 
@@ -57,7 +91,9 @@ Result<Truth> compare_with_array(ExpressionFrame& frame, const plan::ArrayCompar
                                  const Value& value, const Value& array) {
   if (array.is_null()) return Truth::kNull;
   if (comparison.is_sorted) {
-    return search_sorted_array(get_equality(comparison.predicate)->type, value, array.get_array());
+    const TypeId type = std::get<plan::Comparison>(comparison.predicate).type;
+    const Truth is_member = search_sorted_array(type, value, array.get_array());
+    return comparison.is_all ? negate_truth(is_member) : is_member;
   }
   TRY(frame.count_elements(array.get_array().size()));
   TruthFold fold(comparison.is_all);
@@ -173,7 +209,7 @@ struct ValueEvaluator {
 
   Result<Value> operator()(plan::CachedValue cache) const {
     std::optional<Value>& value = frame.cached_values[cache.index];
-    if (!value) value = TRY(evaluate_expression(frame, expression.operands[0]));
+    if (!value) value = TRY(compute_cached_value(frame, cache, expression.operands[0]));
     return *value;
   }
 
@@ -215,10 +251,8 @@ Result<Truth> evaluate_construct(ExpressionFrame& frame, const Expression& condi
     case Construct::kAnd:
     case Construct::kOr:
       return evaluate_connective(frame, condition, construct == Construct::kAnd);
-    case Construct::kNot: {
-      const Truth operand = TRY(evaluate_condition(frame, condition.operands[0]));
-      return operand == Truth::kNull ? operand : make_truth(operand == Truth::kFalse);
-    }
+    case Construct::kNot:
+      return negate_truth(TRY(evaluate_condition(frame, condition.operands[0])));
     case Construct::kIsNull:
       return make_truth(TRY(evaluate_expression(frame, condition.operands[0])).is_null());
     case Construct::kIsTrue:

@@ -92,6 +92,13 @@ std::string_view get_operator_name(ComparisonOperator comparison) {
   return kNames.at(static_cast<std::size_t>(comparison) - 1);
 }
 
+std::optional<TypeId> ArrayComparison::get_membership_type() const {
+  const auto* comparison = std::get_if<Comparison>(&predicate);
+  const auto expected = is_all ? ComparisonOperator::kNotEqual : ComparisonOperator::kEqual;
+  if (comparison == nullptr || comparison->comparison != expected) return std::nullopt;
+  return comparison->type;
+}
+
 const Comparison* get_equality(const Predicate& predicate) {
   const auto* comparison = std::get_if<Comparison>(&predicate);
   return comparison != nullptr && comparison->comparison == ComparisonOperator::kEqual ? comparison

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <variant>
@@ -97,8 +98,11 @@ using Predicate = std::variant<Comparison, FunctionCall>;
 struct ArrayComparison {
   Predicate predicate;
   bool is_all = false;
-  // The array is in compare_values order, and this is `= ANY`.
+  // The array is in compare_values order. Requires a membership test.
   bool is_sorted = false;
+
+  // Returns the compared type if this is a membership test: `= ANY` or `<> ALL`.
+  [[nodiscard]] std::optional<TypeId> get_membership_type() const;
 };
 
 struct SubqueryReference {
@@ -127,6 +131,8 @@ struct SubqueryReference {
 // Evaluates its operand at most once in an execution.
 struct CachedValue {
   std::uint32_t index = 0;
+  // The operand is an array, which is stored in the compare_values order of this type.
+  std::optional<TypeId> sorted_element_type;
 };
 
 enum class Construct : std::uint8_t {
@@ -166,6 +172,10 @@ struct Expression {
   template <typename Node>
   [[nodiscard]] const Node* get_if() const {
     return std::get_if<Node>(&node);
+  }
+
+  [[nodiscard]] bool is_constant_or_parameter() const {
+    return get_if<Constant>() != nullptr || get_if<ParameterReference>() != nullptr;
   }
 
   [[nodiscard]] bool is(Construct construct) const {

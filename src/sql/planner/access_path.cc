@@ -26,7 +26,6 @@ constexpr double kNullSelectivity = 0.2;
 constexpr double kFilterSelectivity = 0.25;
 // Of an equality that no index serves.
 constexpr double kEqualityFilterSelectivity = 0.005;
-constexpr double kListLength = 5;
 
 // Returns nullptr for an index without expressions.
 const plan::BoundIndex* find_bound_index(const TableScan& scan, const IndexSchema& index) {

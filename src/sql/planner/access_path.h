@@ -17,6 +17,8 @@ inline constexpr double kTableRowCount = 100'000;
 inline constexpr double kRowsPerKey = 10;
 // The rows that are read before a LIMIT is reached.
 inline constexpr double kLimitedRowCount = 10;
+// The elements of a list of unknown length.
+inline constexpr double kListLength = 5;
 inline constexpr double kSortCostPerRow = 3;
 
 // An order that would save the consumer work.

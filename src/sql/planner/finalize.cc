@@ -130,13 +130,29 @@ bool is_invariant_node(const Expression& expression) {
 }
 
 void add_cache(Expression& expression, std::uint32_t& cached_value_count) {
-  if (expression.get_if<plan::Constant>() != nullptr ||
-      expression.get_if<plan::ParameterReference>() != nullptr) {
-    return;
-  }
+  if (expression.is_constant_or_parameter()) return;
   const Type type = expression.type;
-  expression =
-      plan::make_expression(plan::CachedValue{cached_value_count++}, type, std::move(expression));
+  expression = plan::make_expression(plan::CachedValue{.index = cached_value_count++}, type,
+                                     std::move(expression));
+}
+
+// Makes a membership test sort its array once per execution, and search it for each row. Requires
+// that the array is invariant. Returns false if that would gain nothing.
+bool add_sorted_cache(Expression& test, std::uint32_t& cached_value_count) {
+  constexpr std::size_t kMinSortedListLength = 16;
+  auto* comparison = std::get_if<plan::ArrayComparison>(&test.node);
+  if (comparison == nullptr || comparison->is_sorted) return false;
+  const std::optional<TypeId> element_type = comparison->get_membership_type();
+  Expression& array = test.operands[1];
+  if (!element_type ||
+      (array.is(plan::Construct::kArray) && array.operands.size() < kMinSortedListLength)) {
+    return false;
+  }
+  comparison->is_sorted = true;
+  const Type type = array.type;
+  array = plan::make_expression(plan::CachedValue{cached_value_count++, element_type}, type,
+                                std::move(array));
+  return true;
 }
 
 // Returns true if expression is invariant. Otherwise caches its largest invariant parts.
@@ -149,6 +165,10 @@ bool cache_parts(Expression& expression, std::uint32_t& cached_value_count) {
     return true;
   }
   for (Expression* operand : invariant_operands) {
+    if (operand == &expression.operands.back() &&
+        add_sorted_cache(expression, cached_value_count)) {
+      continue;
+    }
     add_cache(*operand, cached_value_count);
   }
   return false;

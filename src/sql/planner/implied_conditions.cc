@@ -38,9 +38,7 @@ void collect_equalities(const Expression& condition, std::vector<Equality>& equa
   for (const std::size_t side : {0U, 1U}) {
     const Expression& column = condition.operands[side];
     const Expression& value = condition.operands[1 - side];
-    if (column.get_if<plan::SlotReference>() != nullptr &&
-        (value.get_if<plan::Constant>() != nullptr ||
-         value.get_if<plan::ParameterReference>() != nullptr)) {
+    if (column.get_if<plan::SlotReference>() != nullptr && value.is_constant_or_parameter()) {
       equalities.push_back({*comparison, &column, &value});
     }
   }
@@ -92,12 +90,30 @@ void derive_range(const Expression& like, std::vector<Expression>& implied) {
   add_bound(ComparisonOperator::kLess, prefix);
 }
 
+// `column = coalesce($1, other)` implies `$1 IS NULL OR column = $1`, which is an optional filter.
+void derive_optional_filter(const Expression& comparison, std::vector<Expression>& implied) {
+  for (const std::size_t side : {0U, 1U}) {
+    const Expression& value = comparison.operands[side];
+    if (!value.is(Construct::kCoalesce) || !value.operands[0].is_constant_or_parameter() ||
+        comparison.operands[1 - side].get_if<plan::SlotReference>() == nullptr ||
+        get_read_slots(value).empty()) {
+      continue;
+    }
+    Expression filter = comparison;
+    filter.operands[side] = value.operands[0];
+    implied.push_back(make_expression(
+        Construct::kOr, kBooleanType,
+        make_expression(Construct::kIsNull, kBooleanType, value.operands[0]), std::move(filter)));
+  }
+}
+
 }  // namespace
 
 void add_implied_conditions(std::vector<Expression>& conjuncts) {
   std::vector<Expression> implied;
   for (const Expression& conjunct : conjuncts) {
     if (conjunct.is(Construct::kOr)) derive_lists(conjunct, implied);
+    if (conjunct.get_if<plan::Comparison>() != nullptr) derive_optional_filter(conjunct, implied);
     const auto* call = conjunct.get_if<plan::FunctionCall>();
     if (call != nullptr && call->name == "~~") derive_range(conjunct, implied);
   }

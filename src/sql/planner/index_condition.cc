@@ -85,6 +85,20 @@ std::optional<IndexCondition> match_null_test(const TableScan& scan, const Expre
   return condition;
 }
 
+// Matches `column` as `column = true`, and `NOT column` as `column = false`.
+std::optional<IndexCondition> match_boolean(const TableScan& scan, const Expression& conjunct) {
+  static const Expression kTrue{plan::Constant{Value::from_bool(true)}, plan::kBooleanType, {}};
+  static const Expression kFalse{plan::Constant{Value::from_bool(false)}, plan::kBooleanType, {}};
+  const bool is_negated = conjunct.is(Construct::kNot);
+  std::optional<IndexCondition> condition =
+      match_key(scan, is_negated ? conjunct.operands[0] : conjunct, TypeId::kBool);
+  if (!condition) return std::nullopt;
+  condition->conjunct = &conjunct;
+  condition->comparison = ComparisonOperator::kEqual;
+  condition->value = is_negated ? &kFalse : &kTrue;
+  return condition;
+}
+
 // Matches `column = ANY (array)` and `column IN (subquery)`.
 std::optional<IndexCondition> match_list(const TableScan& scan, const Expression& conjunct) {
   const plan::Comparison* equality = nullptr;
@@ -133,6 +147,8 @@ ConditionList find_conditions(const TableScan& scan, const ConjunctList& conjunc
       conditions.push_back(*list);
     } else if (const std::optional<IndexCondition> test = match_null_test(scan, *conjunct)) {
       conditions.push_back(*test);
+    } else if (const std::optional<IndexCondition> flag = match_boolean(scan, *conjunct)) {
+      conditions.push_back(*flag);
     }
   }
   return conditions;

@@ -14,6 +14,10 @@ std::optional<IndexUnion> build_union(const plan::TableScan& scan, const Express
                                       const ConjunctList& shared_conjuncts, double max_cost) {
   Node searches = make_node(plan::Append{});
   Estimate estimate{.row_count = 0, .cost = 0};
+  // Compared with a scan of the whole table, the length is capped as that of a list is: the more
+  // ranges a statement has, the narrower they are.
+  const auto search_count = static_cast<double>(disjunction.operands.size());
+  const double weight = max_cost < kTableRowCount ? 1 : std::min(1.0, kListLength / search_count);
   for (const Expression& alternative : disjunction.operands) {
     std::vector<Expression> conjuncts;
     append_conjuncts(alternative, conjuncts);
@@ -22,9 +26,9 @@ std::optional<IndexUnion> build_union(const plan::TableScan& scan, const Express
     usable_conjuncts.insert(usable_conjuncts.end(), shared_conjuncts.begin(),
                             shared_conjuncts.end());
     const AccessPath path = choose_access_path(scan, usable_conjuncts, {});
-    estimate.row_count += path.estimate.row_count;
-    estimate.cost += path.estimate.cost;
-    if (estimate.cost >= max_cost) return std::nullopt;
+    estimate.row_count += weight * path.estimate.row_count;
+    estimate.cost += weight * path.estimate.cost;
+    if (std::max(estimate.cost, path.estimate.cost) >= max_cost) return std::nullopt;
     plan::TableScan search = scan;
     apply_access_path(path, search, conjuncts);
     searches.inputs.push_back(

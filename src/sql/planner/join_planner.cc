@@ -384,16 +384,21 @@ PlannedNode plan_full_join(const Plan& plan, Node node) {
 PlannedNode plan_join(const Plan& plan, Node node, std::vector<Expression> conjuncts,
                       const OrderRequest& order) {
   plan::Join& join = *node.get_if<plan::Join>();
+  const auto requires_row_of = [&](const Node& input) {
+    const SlotSet slots = get_written_slots(input);
+    return std::ranges::any_of(
+        conjuncts, [&](const Expression& conjunct) { return rejects_nulls(conjunct, slots); });
+  };
   if (join.kind == JoinKind::kFull) {
-    return add_planned_filter(plan_full_join(plan, std::move(node)), std::move(conjuncts));
+    if (requires_row_of(node.inputs[1])) {
+      std::swap(node.inputs[0], node.inputs[1]);
+    } else if (!requires_row_of(node.inputs[0])) {
+      return add_planned_filter(plan_full_join(plan, std::move(node)), std::move(conjuncts));
+    }
+    join.kind = JoinKind::kLeft;
   }
   const SlotSet right_slots = get_written_slots(node.inputs[1]);
-  if (join.kind == JoinKind::kLeft &&
-      std::ranges::any_of(conjuncts, [&](const Expression& conjunct) {
-        return rejects_nulls(conjunct, right_slots);
-      })) {
-    join.kind = JoinKind::kInner;
-  }
+  if (join.kind == JoinKind::kLeft && requires_row_of(node.inputs[1])) join.kind = JoinKind::kInner;
   if (join.kind == JoinKind::kInner && !join.is_order_fixed) {
     return InnerJoinPlanner(plan, order).plan_tree(std::move(node), std::move(conjuncts));
   }

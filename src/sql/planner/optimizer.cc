@@ -110,10 +110,33 @@ void remove_security_barriers(Node& node) {
 }
 
 // Returns whether count can be evaluated again.
-
 bool is_repeatable(const std::optional<Expression>& count) {
-  return !count || count->get_if<plan::Constant>() != nullptr ||
-         count->get_if<plan::ParameterReference>() != nullptr;
+  return !count || count->is_constant_or_parameter();
+}
+
+// Returns a limit on the rows of window that follows from a conjunct such as `row_number <= $1`.
+std::optional<plan::Limit> find_row_number_limit(const plan::Window& window,
+                                                 std::span<const Expression> conjuncts) {
+  if (!window.partition_keys.empty()) return std::nullopt;
+  for (const Expression& conjunct : conjuncts) {
+    const auto* comparison = conjunct.get_if<plan::Comparison>();
+    if (comparison == nullptr || !conjunct.operands[1].is_constant_or_parameter() ||
+        satisfies_operator(comparison->comparison, std::weak_ordering::greater)) {
+      continue;
+    }
+    const auto* reference = conjunct.operands[0].get_if<plan::SlotReference>();
+    const auto is_compared_row_number = [&](const plan::WindowCall& call) {
+      return call.kind == plan::WindowCall::Kind::kRowNumber && call.call.slot == reference->slot;
+    };
+    if (reference == nullptr || std::ranges::none_of(window.calls, is_compared_row_number))
+      continue;
+    // A bound that is negative or NULL passes no row.
+    return plan::Limit{
+        .count = plan::make_expression(
+            Construct::kGreatest, {TypeId::kInt8}, conjunct.operands[1],
+            plan::make_expression(plan::Constant{Value::from_integer(0)}, {TypeId::kInt8}))};
+  }
+  return std::nullopt;
 }
 
 // If input sorts a UNION ALL, gives each branch the sort and the limit too, so that an index can
@@ -253,13 +276,15 @@ class NodeOptimizer {
     const auto* sort = node_.inputs[0].get_if<plan::Sort>();
     const bool keeps_order =
         order_.keys.empty() || (sort != nullptr && starts_with_keys(sort->keys, order_.keys));
-    const bool stops_early = keeps_order && order_.is_limited &&
+    std::optional<plan::Limit> limit = find_row_number_limit(window, conjuncts_);
+    const bool stops_early = (limit || (keeps_order && order_.is_limited)) &&
                              std::ranges::none_of(window.calls, [](const plan::WindowCall& call) {
                                return call.end.kind == plan::FrameBound::Kind::kUnbounded;
                              });
     PlannedNode result = optimize_input(take_key_conjuncts(get_key_slots(window.partition_keys)),
                                         {.is_limited = stops_early});
     result.is_ordered = keeps_order && !order_.keys.empty();
+    if (limit) result.node = make_node(std::move(*limit), std::move(result.node));
     return result;
   }
 

@@ -340,5 +340,43 @@ TEST_F(PlanShapeTest, ColumnOfAnAggregatedOrLimitedSubqueryIsComputedBelowAJoin)
   }
 }
 
+TEST_F(PlanShapeTest, BooleanColumnIsAnEquality) {
+  database_.query_column("ALTER TABLE account ADD is_blocked boolean");
+  database_.query_column("CREATE INDEX by_flag ON account (is_blocked)");
+  EXPECT_EQ(explain("SELECT * FROM account WHERE is_blocked"),
+            explain("SELECT * FROM account WHERE is_blocked = true"));
+  EXPECT_EQ(explain("SELECT * FROM account WHERE NOT is_blocked"),
+            explain("SELECT * FROM account WHERE is_blocked = false"));
+}
+
+TEST_F(PlanShapeTest, SelectiveConditionsReadOnlyTheirRows) {
+  database_.query_column("INSERT INTO parcel SELECT 1, n, n, n FROM generate_series(1, 5000) n");
+  std::string ranges = "WHERE weight BETWEEN 1 AND 2";
+  for (int index = 1; index < 200; ++index) {
+    ranges += fmt::format(" OR weight BETWEEN {} AND {}", index * 10, index * 10 + 1);
+  }
+  EXPECT_EQ(count_scanned_rows(ranges), 400);
+  EXPECT_EQ(count_scanned_rows("FULL JOIN parcel b ON b.weight = a.weight WHERE b.weight = 5"), 2);
+  EXPECT_EQ(count_scanned_rows("WHERE weight = coalesce(5, weight)"), 1);
+}
+
+TEST_F(PlanShapeTest, BoundOnRowNumberIsALimit) {
+  const auto explain_window = [&](const std::string& window) {
+    return explain("SELECT * FROM (SELECT row_number() OVER (" + window +
+                   ") AS n FROM parcel) AS s WHERE n <= 10");
+  };
+  EXPECT_THAT(explain_window("ORDER BY weight"), testing::ContainsRegex("Limit.*by_weight"));
+  EXPECT_THAT(explain_window("PARTITION BY status"), testing::Not(testing::HasSubstr("Limit")));
+}
+
+TEST_F(PlanShapeTest, ComputedListIsSortedOnce) {
+  // Comparing each of the 10^11 pairs would exceed the timeout of the test.
+  EXPECT_EQ(database_
+                .query_column("SELECT count(*) FROM generate_series(1, 500000) n "
+                              "WHERE n <> ALL (ARRAY(SELECT generate_series(600000, 400001, -1)))")
+                .at(0),
+            "400000");
+}
+
 }  // namespace
 }  // namespace quorate
