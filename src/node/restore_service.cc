@@ -119,7 +119,7 @@ class RestoreService final : public NodeService, private MessageReceiver {
     std::vector<CopiedPage> pages = TRY(std::move(decompressed));
     return wait_for_completion<void>([&](auto completion) {
       database_.load_pages(std::make_shared<std::vector<CopiedPage>>(std::move(pages)),
-                           std::move(completion));
+                           /*is_redo=*/true, std::move(completion));
     });
   }
 

@@ -6,6 +6,7 @@
 #include <rocksdb/db.h>
 #include <rocksdb/sst_file_writer.h>
 #include <rocksdb/utilities/checkpoint.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -26,6 +27,8 @@ namespace quorate {
 namespace {
 
 constexpr std::size_t kReadThreadCount = 8;
+constexpr std::size_t kLoadThreadCount = 4;
+constexpr std::string_view kLoadDirectoryName = "loading";
 constexpr Duration kMaxReadDelay = std::chrono::microseconds(300);
 // Ingestion bypasses RocksDB's write stalls, so writes wait for compaction above this count.
 constexpr int kMaxLevelZeroFiles = 32;
@@ -145,6 +148,22 @@ class TableFileBatch final : public KeyValueStore::Batch {
   bool is_empty_ = true;
 };
 
+// Returns whether the file has any key.
+Result<bool> write_load_file(const std::filesystem::path& path,
+                             absl::AnyInvocable<void(KeyValueStore::Batch&)>& fill) {
+  if (mkdir(path.parent_path().c_str(), S_IRWXU) != 0 && errno != EEXIST) {
+    return make_file_error("create", path.parent_path());
+  }
+  const auto refuse_read = [](std::string_view /*key*/,
+                              std::string_view /*value*/) -> Result<std::string> {
+    return make_error(ErrorCode::kUnavailable, "a load reads no keys");
+  };
+  TableFileBatch batch(create_rocksdb_options(nullptr, /*cache_bytes=*/0), path, refuse_read);
+  fill(batch);
+  if (!batch.is_empty()) TRY(batch.finish());
+  return !batch.is_empty();
+}
+
 class RocksDbStore final : public LocalKeyValueStore {
  public:
   RocksDbStore(EpollEventLoop& loop, std::filesystem::path directory, std::size_t cache_bytes)
@@ -153,7 +172,11 @@ class RocksDbStore final : public LocalKeyValueStore {
         cache_bytes_(cache_bytes),
         quarantine_(directory_, options_),
         write_worker_(loop, 1, "store-write"),
-        read_workers_(loop, kReadThreadCount, "store-read", kMaxReadDelay) {}
+        read_workers_(loop, kReadThreadCount, "store-read", kMaxReadDelay),
+        load_workers_(loop, kLoadThreadCount, "store-load") {
+    // A crash leaves files there. If they stay, they only take space.
+    std::ignore = remove_directory(directory_ / kLoadDirectoryName);
+  }
 
   void open(MergeFunction merge, Completion<std::vector<KeyInterval>> completion) override {
     write_worker_.submit(
@@ -176,6 +199,25 @@ class RocksDbStore final : public LocalKeyValueStore {
           return record_damage(execute_write([&](TableFileBatch& batch) { fill(batch); }));
         },
         std::move(completion));
+  }
+
+  void load(absl::AnyInvocable<void(Batch&)> fill, Completion<void> completion) override {
+    const std::filesystem::path path =
+        directory_ / kLoadDirectoryName / std::to_string(++load_count_);
+    auto ingest = [this, path, completion = std::move(completion)](Result<bool> has_keys) mutable {
+      write_worker_.submit(
+          [this, path, has_keys = std::move(has_keys)] {
+            Result<void> result = has_keys.and_then([&](bool is_filled) {
+              return is_filled ? record_damage(execute_load(path)) : Result<void>();
+            });
+            unlink(path.c_str());
+            return result;
+          },
+          std::move(completion));
+    };
+    load_workers_.submit(
+        [path, fill = std::move(fill)]() mutable { return write_load_file(path, fill); },
+        std::move(ingest));
   }
 
   void erase_range(std::string begin, std::string end, Completion<void> completion) override {
@@ -354,6 +396,17 @@ class RocksDbStore final : public LocalKeyValueStore {
     fill(batch);
     if (batch.is_empty()) return {};
     TRY(batch.finish());
+    return ingest_batch_file();
+  }
+
+  Result<void> execute_load(const std::filesystem::path& path) {
+    if (rename(path.c_str(), batch_path_.c_str()) != 0) return make_file_error("rename", path);
+    Result<void> result = ingest_batch_file();
+    unlink(batch_path_.c_str());
+    return result;
+  }
+
+  Result<void> ingest_batch_file() {
     // A failed compaction or manifest write leaves RocksDB read-only. Reopening needs disk space,
     // so it is attempted only here, after a batch has fit.
     if (needs_reopen_) TRY(open_database());
@@ -430,8 +483,11 @@ class RocksDbStore final : public LocalKeyValueStore {
   std::shared_mutex database_mutex_;
   std::unique_ptr<rocksdb::DB> database_;
   std::unique_ptr<SpaceReclaimer> reclaimer_;
+  // Used by the loop only.
+  std::uint64_t load_count_ = 0;
   WorkerPool write_worker_;
   WorkerPool read_workers_;
+  WorkerPool load_workers_;
 };
 
 }  // namespace

@@ -102,6 +102,13 @@ class DiskFaultInjector::FaultyStore final : public KeyValueStore {
                      });
   }
 
+  void load(absl::AnyInvocable<void(Batch&)> fill, Completion<void> completion) override {
+    injector_.submit(/*needs_space=*/true, std::move(completion),
+                     [this, fill = std::move(fill)](auto finish) mutable {
+                       store_->load(std::move(fill), std::move(finish));
+                     });
+  }
+
   void erase_range(std::string begin, std::string end, Completion<void> completion) override {
     injector_.submit(/*needs_space=*/true, std::move(completion),
                      [this, begin = std::move(begin), end = std::move(end)](auto finish) {

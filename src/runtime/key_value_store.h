@@ -78,6 +78,12 @@ class KeyValueStore {
   // and later writes can succeed. All calls except read execute one at a time, in call order.
   virtual void write(absl::AnyInvocable<void(Batch&)> fill, Completion<void> completion) = 0;
 
+  // Like write, for a large batch. fill runs concurrently with other calls, so the batch may be
+  // applied after later ones, and merge_eagerly only merges.
+  virtual void load(absl::AnyInvocable<void(Batch&)> fill, Completion<void> completion) {
+    write(std::move(fill), std::move(completion));
+  }
+
   // Erases the first keys with begin <= key < end, up to at least kEraseStepBytes. Any values of
   // the later keys may remain, and after a failure those of all. Continue at the first remaining
   // key.

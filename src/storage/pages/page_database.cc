@@ -388,7 +388,7 @@ void PageDatabase::import_pages(std::vector<CopiedPage> pages, Completion<void> 
   run_write(std::move(fill), std::move(completion));
 }
 
-void PageDatabase::load_pages(std::shared_ptr<const std::vector<CopiedPage>> pages,
+void PageDatabase::load_pages(std::shared_ptr<const std::vector<CopiedPage>> pages, bool is_redo,
                               Completion<void> completion) {
   const auto runs = std::make_shared<VersionRuns>();
   auto fill = [runs, pages = std::move(pages)](KeyValueStore::Batch& batch) {
@@ -412,13 +412,8 @@ void PageDatabase::load_pages(std::shared_ptr<const std::vector<CopiedPage>> pag
   };
   // This batch needs no number, because the directory shows its loss.
   run_operation<void>(std::move(list_pages), [&](Completion<void> finish) {
-    enqueue_operation(queued_loads_, std::move(finish),
-                      [this, reopen_count = reopen_count_,
-                       fill = std::move(fill)](Completion<void> start_next) mutable {
-                        reopen_count == reopen_count_
-                            ? store_.write(std::move(fill), std::move(start_next))
-                            : start_next(make_closed_error());
-                      });
+    is_redo ? store_.write(std::move(fill), std::move(finish))
+            : store_.load(std::move(fill), std::move(finish));
   });
 }
 

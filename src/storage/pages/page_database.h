@@ -54,7 +54,8 @@ class PageDatabase {
   void import_pages(std::vector<CopiedPage> pages, Completion<void> completion);
   // Like import_pages, for many pages. It writes the pages and the directory separately:
   // a batch with both would span the keys of every earlier one, which compaction then rewrites.
-  void load_pages(std::shared_ptr<const std::vector<CopiedPage>> pages,
+  // With is_redo, it builds the images that are due. Otherwise several calls run concurrently.
+  void load_pages(std::shared_ptr<const std::vector<CopiedPage>> pages, bool is_redo,
                   Completion<void> completion);
 
   // Runs one step of erasing the segment whose lowest stored page is first_page. Its directory
@@ -160,8 +161,6 @@ class PageDatabase {
   std::uint64_t rollback_reopen_count_ = 0;
   // Each starts a write. The first has been started.
   std::deque<Task> queued_writes_;
-  // Likewise for load_pages, so that a checkpoint waits for at most one of them.
-  std::deque<Task> queued_loads_;
   // D6: the directory has the origin of each page that has a version outside this snapshot.
   Snapshot directory_floor_;
   Snapshot stored_floor_;

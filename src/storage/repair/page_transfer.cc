@@ -106,7 +106,7 @@ void PageTransfer::store_batch(const CopyPagesReply& reply) {
   };
   is_importing_ = true;
   if (batch_bytes_ > 0 && batched_bytes_ >= batch_bytes_ / kMaxLoadDivisor) {
-    shared_.database.load_pages(batch_, std::move(finish));
+    shared_.database.load_pages(batch_, /*is_redo=*/false, std::move(finish));
   } else {
     shared_.database.import_pages(*batch_, std::move(finish));
   }
