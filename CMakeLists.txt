@@ -31,7 +31,7 @@ add_layer(sql types txn raw_sql_parser idn)
 add_layer(pgwire sql)
 add_layer(platform runtime rocksdb OpenSSL::SSL)
 add_layer(node pgwire storage platform tomlplusplus::tomlplusplus)
-add_layer(cli node CLI11::CLI11 PostgreSQL::PostgreSQL nlohmann_json::nlohmann_json)
+add_layer(cli node CLI11::CLI11 PostgreSQL::PostgreSQL nlohmann_json::nlohmann_json curl pugixml)
 
 add_executable(quorate src/cli/main.cc)
 target_link_libraries(quorate PRIVATE quorate_cli)

@@ -78,7 +78,8 @@ void add_prune_command(CLI::App& parent) {
 }  // namespace
 
 CLI::Option* add_repository_option(CLI::App& command, std::string& path) {
-  return command.add_option("--repository", path, "Directory of page backups and archived logs")
+  return command
+      .add_option("--repository", path, "Directory or S3 URL of page backups and archived logs")
       ->check([](const std::string& text) { return text.empty() ? "expected a directory" : ""; });
 }
 

@@ -19,3 +19,6 @@ set_tests_properties(regression.vanished_client_keeps_locks PROPERTIES PROCESSOR
 # Its setup needs a kill within 50 ms of a commit, and reports a miss as undecided.
 set_tests_properties(regression.replaced_entry_reports_false_loss
   PROPERTIES SKIP_REGULAR_EXPRESSION "(^|\n)UNDECIDED: ")
+# Debian has no S3 server, and micromamba may be absent.
+set_tests_properties(regression.s3_repository_restores_every_commit
+  PROPERTIES SKIP_REGULAR_EXPRESSION "SeaweedFS is not installed")

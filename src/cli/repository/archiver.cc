@@ -34,7 +34,7 @@ Failure make_history_error(std::string_view cause) {
 class Archiver {
  public:
   // lock is the result of try_lock_archive.
-  Archiver(const Repository& repository, const FileDescriptor& lock, VolumeClient& client,
+  Archiver(const Repository& repository, RepositoryLock& lock, VolumeClient& client,
            const std::optional<ArchiveState>& state)
       : repository_(repository),
         lock_(lock),
@@ -240,7 +240,7 @@ class Archiver {
   // Writes a log file if entries is set, and then the state, which commits it.
   Result<void> write_files(const ArchiveState& state, const std::optional<EntriesBySlot>& entries) {
     // Files that were copied into the directory leave the lock valid.
-    if (const auto stored = read_record<ArchiveState>(repository_.get_state_path());
+    if (const auto stored = repository_.read_record<ArchiveState>(repository_.get_state_path());
         stored &&
         (stored->volume != state.volume || stored->end.file_count > state.end.file_count)) {
       return make_error(ErrorCode::kIoError, "another process has replaced {}",
@@ -248,11 +248,11 @@ class Archiver {
     }
     if (entries) {
       TRY(index_clock_steps(repository_, lock_, state.end.file_count - 1, *entries));
-      TRY(repository_.write_file(lock_, repository_.get_log_file_path(state.end.file_count - 1),
-                                 LogFile{state, client_.get_cluster_time(),
-                                         Compressed<EntriesBySlot>::compress_value(*entries)}));
+      TRY(write_record(lock_, repository_.get_log_file_path(state.end.file_count - 1),
+                       LogFile{state, client_.get_cluster_time(),
+                               Compressed<EntriesBySlot>::compress_value(*entries)}));
     }
-    return repository_.write_file(lock_, repository_.get_state_path(), state);
+    return write_record(lock_, repository_.get_state_path(), state);
   }
 
   Result<void> finish_write() {
@@ -268,7 +268,7 @@ class Archiver {
   }
 
   const Repository& repository_;
-  const FileDescriptor& lock_;
+  RepositoryLock& lock_;
   VolumeClient& client_;
   // Holds once state_ has a history and positions.
   bool is_started_;
@@ -296,7 +296,7 @@ Result<void> archive_logs(const std::filesystem::path& cluster_file, const Repos
                           const std::stop_token& stop) {
   const std::unique_ptr<VolumeClient> client = TRY(VolumeClient::create(cluster_file));
   while (!stop.stop_requested()) {
-    const std::optional<FileDescriptor> lock = TRY(repository.try_lock_archive());
+    const std::unique_ptr<RepositoryLock> lock = TRY(repository.try_lock_archive());
     const std::optional<ArchiveState> state =
         TRY(lock ? repository.find_newest_state() : repository.find_state());
     if (state) TRY(client->check_volume(state->volume));

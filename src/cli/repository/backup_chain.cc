@@ -14,17 +14,13 @@
 namespace quorate {
 namespace {
 
-Result<std::uint64_t> get_file_size(const std::filesystem::path& path) {
-  std::error_code error;
-  const std::uint64_t size = std::filesystem::file_size(path, error);
-  if (error) return make_file_error("open", path, error.value());
-  return size;
-}
-
 Result<void> check_file_sizes(const Repository& repository, const Backup& backup) {
+  const RepositoryStorage::Listing sizes =
+      TRY(repository.get_storage().list_directory(repository.get_backup_path(backup.number)));
   for (const auto& [range, file_bytes] : backup.manifest.files) {
     const std::filesystem::path path = repository.get_page_file_path(backup.number, range.first);
-    if (const std::uint64_t size = TRY(get_file_size(path)); size != file_bytes) {
+    if (!sizes.contains(path.filename())) return make_file_error("open", path, ENOENT);
+    if (const std::uint64_t size = sizes.at(path.filename()); size != file_bytes) {
       return make_damaged_file_error(path,
                                      fmt::format("it has {} bytes, expected {}", size, file_bytes));
     }
@@ -51,7 +47,7 @@ Result<BackupChain> load_backup_chain(const Repository& repository, const Volume
   BackupChain chain;
   for (BackupNumber number = last; chain.empty() || chain.back().manifest.start.since; --number) {
     const std::filesystem::path path = repository.get_manifest_path(number);
-    Backup backup{number, TRY(read_record<BackupManifest>(path))};
+    Backup backup{number, TRY(repository.read_record<BackupManifest>(path))};
     const ArchiveState& start = backup.manifest.start.archive;
     if (start.volume != volume) return make_damaged_file_error(path, "it is of another repository");
     if (!chain.empty() &&
@@ -88,7 +84,7 @@ Result<std::optional<BackupNumber>> find_backup(const Repository& repository,
   for (auto numbers = TRY(repository.list_complete_backups()); !numbers.empty();
        numbers.pop_back()) {
     const auto manifest =
-        TRY(read_record<BackupManifest>(repository.get_manifest_path(numbers.back())));
+        TRY(repository.read_record<BackupManifest>(repository.get_manifest_path(numbers.back())));
     if (manifest.is_base_only) break;
     if (!time || get_first_restore_time(manifest, state) <= *time) return numbers.back();
   }
@@ -99,7 +95,9 @@ Result<VerifiedPageFile> verify_page_file(const Repository& repository, BackupNu
                                           const BackupStart& start, PageId first_page) {
   const std::filesystem::path path = repository.get_page_file_path(backup, first_page);
   const PageFile file = TRY(repository.read_page_file(backup, start, first_page));
-  VerifiedPageFile verified{.entry = {file.range, TRY(get_file_size(path))}};
+  const std::optional<std::uint64_t> size = TRY(repository.get_storage().find_file_size(path));
+  if (!size) return make_file_error("open", path, ENOENT);
+  VerifiedPageFile verified{.entry = {file.range, *size}};
   for (const PageBlock& block : file.blocks) {
     const Result<void> result = verify_block(block, verified.origins);
     if (!result) return make_damaged_file_error(path, result.error()->message);

@@ -7,13 +7,13 @@ namespace {
 constexpr Duration kMinIndexedStep = std::chrono::seconds(1);
 
 Result<ClockStepIndex> read_index(const Repository& repository) {
-  if (!TRY(probe_path(repository.get_clock_steps_path()))) return ClockStepIndex();
-  return read_record<ClockStepIndex>(repository.get_clock_steps_path());
+  if (!TRY(repository.has_file(repository.get_clock_steps_path()))) return ClockStepIndex();
+  return repository.read_record<ClockStepIndex>(repository.get_clock_steps_path());
 }
 
 }  // namespace
 
-Result<void> index_clock_steps(const Repository& repository, const FileDescriptor& lock,
+Result<void> index_clock_steps(const Repository& repository, RepositoryLock& lock,
                                std::uint64_t file_number, const EntriesBySlot& entries) {
   std::vector<ArchivedClockStep> steps;
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
@@ -30,7 +30,7 @@ Result<void> index_clock_steps(const Repository& repository, const FileDescripto
   std::erase_if(index.steps,
                 [&](const ArchivedClockStep& step) { return step.file_number >= file_number; });
   std::ranges::copy(steps, std::back_inserter(index.steps));
-  return repository.write_file(lock, repository.get_clock_steps_path(), index);
+  return write_record(lock, repository.get_clock_steps_path(), index);
 }
 
 Result<std::optional<RepeatedTime>> find_indexed_repetition(const Repository& repository,

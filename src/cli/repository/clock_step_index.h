@@ -6,7 +6,7 @@ namespace quorate {
 
 // Adds the large clock steps among entries to the repository's index. Call it before writing their
 // log file. lock is the result of try_lock_archive.
-Result<void> index_clock_steps(const Repository& repository, const FileDescriptor& lock,
+Result<void> index_clock_steps(const Repository& repository, RepositoryLock& lock,
                                std::uint64_t file_number, const EntriesBySlot& entries);
 
 // B11: like find_repeated_time, from the steps that the writers have logged.

@@ -14,7 +14,8 @@ constexpr auto kConfirmationTimeout = std::chrono::minutes(5);
 
 std::optional<LogHeaders> HistoryTracker::load_headers(const Repository& repository,
                                                        std::uint64_t backup_id) {
-  const Result<BackupStart> record = read_record<BackupStart>(repository.get_history_path());
+  const Result<BackupStart> record =
+      repository.read_record<BackupStart>(repository.get_history_path());
   if (!record || record->backup_id != backup_id) return std::nullopt;
   return record->archive.last_headers;
 }
@@ -32,9 +33,8 @@ void HistoryTracker::set_headers(const LogHeaders& headers) {
 Result<void> HistoryTracker::store_headers() {
   const std::scoped_lock lock(mutex_);
   if (stored_indexes_ == get_indexes(headers_)) return {};
-  TRY(repository_.write_file(
-      lock_, repository_.get_history_path(),
-      BackupStart{.backup_id = backup_id_, .archive = {.last_headers = headers_}}));
+  TRY(write_record(lock_, repository_.get_history_path(),
+                   BackupStart{.backup_id = backup_id_, .archive = {.last_headers = headers_}}));
   stored_indexes_ = get_indexes(headers_);
   return {};
 }

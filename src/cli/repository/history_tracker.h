@@ -13,7 +13,7 @@ namespace quorate {
 class HistoryTracker {
  public:
   // lock is the result of lock_backups. headers must include the origins of the existing files.
-  HistoryTracker(const Repository& repository, const FileDescriptor& lock, std::uint64_t backup_id,
+  HistoryTracker(const Repository& repository, RepositoryLock& lock, std::uint64_t backup_id,
                  const LogHeaders& headers)
       : repository_(repository), lock_(lock), backup_id_(backup_id), headers_(headers) {}
 
@@ -34,7 +34,7 @@ class HistoryTracker {
 
  private:
   const Repository& repository_;
-  const FileDescriptor& lock_;
+  RepositoryLock& lock_;
   const std::uint64_t backup_id_;
 
   mutable std::mutex mutex_;

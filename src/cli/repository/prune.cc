@@ -8,7 +8,7 @@ namespace quorate {
 Result<PruneResult> prune_repository(const Repository& repository, UnixTime oldest_time) {
   // This creates no lock file in a directory that is not a repository.
   TRY(repository.read_state());
-  const FileDescriptor lock = TRY(repository.lock_backups());
+  const std::unique_ptr<RepositoryLock> lock = TRY(repository.lock_backups());
   const ArchiveState state = TRY(repository.read_state());
   const std::optional<BackupNumber> oldest_kept = TRY(find_backup(repository, state, oldest_time));
   if (!oldest_kept) return PruneResult();
@@ -19,7 +19,7 @@ Result<PruneResult> prune_repository(const Repository& repository, UnixTime olde
   for (const BackupNumber number : TRY(repository.list_complete_backups())) {
     if (number >= *oldest_kept) break;
     // A backup whose manifest is damaged is outside the chain, and is removed below.
-    auto manifest = read_record<BackupManifest>(repository.get_manifest_path(number));
+    auto manifest = repository.read_record<BackupManifest>(repository.get_manifest_path(number));
     if (manifest && !manifest->is_base_only) superseded.push_back({number, std::move(*manifest)});
   }
   // Until now, the older backups could have stood in for a damaged one.
@@ -37,15 +37,15 @@ Result<PruneResult> prune_repository(const Repository& repository, UnixTime olde
   PruneResult result;
   for (const BackupNumber number : TRY(repository.list_backups())) {
     if (number >= chain.front().number) break;
-    TRY(repository.remove_backup(lock, number));
+    TRY(repository.remove_backup(*lock, number));
     ++result.backup_count;
   }
   result.log_file_count =
-      TRY(repository.remove_log_files_before(lock, kept.start.archive.end.file_count));
+      TRY(repository.remove_log_files_before(*lock, kept.start.archive.end.file_count));
   for (auto& [number, manifest] : superseded) {
     if (number < chain.front().number) continue;
     manifest.is_base_only = true;
-    TRY(repository.write_file(lock, repository.get_manifest_path(number), manifest));
+    TRY(write_record(*lock, repository.get_manifest_path(number), manifest));
   }
   return result;
 }

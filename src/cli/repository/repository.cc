@@ -1,11 +1,7 @@
 #include "cli/repository/repository.h"
 
 #include <absl/strings/numbers.h>
-#include <absl/strings/str_replace.h>
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include "base/checksum.h"
 #include "runtime/crypto.h"
@@ -23,35 +19,14 @@ constexpr const char* kArchiveLockName = "archive.lock";
 constexpr const char* kBackupLockName = "backups.lock";
 
 // Returns the names in a directory that are numbers, in ascending order.
-Result<std::vector<std::uint64_t>> list_numbers(const std::filesystem::path& directory) {
+Result<std::vector<std::uint64_t>> list_numbers(RepositoryStorage& storage,
+                                                const std::filesystem::path& directory) {
   std::vector<std::uint64_t> numbers;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
-       entry.increment(error)) {
-    std::uint64_t number = 0;
-    if (absl::SimpleAtoi(entry->path().filename().native(), &number)) numbers.push_back(number);
+  for (const auto& [name, size] : TRY(storage.list_directory(directory))) {
+    if (std::uint64_t number = 0; absl::SimpleAtoi(name, &number)) numbers.push_back(number);
   }
-  if (error && error.value() != ENOENT) return make_file_error("list", directory, error.value());
   std::ranges::sort(numbers);
   return numbers;
-}
-
-std::string encode_file(const RepositoryRecord& record) {
-  std::string bytes(kMagic);
-  append_big_endian(kFormatVersion, bytes);
-  encode_to(bytes, record);
-  append_big_endian(compute_checksum(bytes), bytes);
-  return bytes;
-}
-
-bool has_lock_file(const FileDescriptor& directory, const FileDescriptor& lock) {
-  struct stat locked{};
-  if (fstat(lock.get_number(), &locked) != 0) return false;
-  return std::ranges::any_of(std::array{kArchiveLockName, kBackupLockName}, [&](const char* name) {
-    struct stat current{};
-    return fstatat(directory.get_number(), name, &current, 0) == 0 &&
-           current.st_dev == locked.st_dev && current.st_ino == locked.st_ino;
-  });
 }
 
 // A copy of another archive is reported by the restore that needs its file.
@@ -74,13 +49,21 @@ Failure make_damaged_file_error(const std::filesystem::path& path, std::string_v
   return make_error(ErrorCode::kDataCorrupted, "{} is damaged: {}", path.native(), cause);
 }
 
-Result<void> write_record(const std::filesystem::path& path, const RepositoryRecord& record) {
-  TRY(ensure_directory(path.parent_path()));
-  return replace_file(path, encode_file(record));
+std::string encode_repository_file(const RepositoryRecord& record) {
+  std::string bytes(kMagic);
+  append_big_endian(kFormatVersion, bytes);
+  encode_to(bytes, record);
+  append_big_endian(compute_checksum(bytes), bytes);
+  return bytes;
 }
 
-Result<RepositoryRecord> read_any_record(const std::filesystem::path& path) {
-  const std::string bytes = TRY(read_whole_file(path));
+Result<void> write_record(RepositoryLock& lock, const std::filesystem::path& path,
+                          const RepositoryRecord& record) {
+  return lock.write_file(path, encode_repository_file(record));
+}
+
+Result<RepositoryRecord> decode_repository_file(const std::filesystem::path& path,
+                                                const std::string& bytes) {
   if (bytes.size() < kHeaderBytes + kChecksumBytes || !bytes.starts_with(kMagic)) {
     return make_damaged_file_error(path, "it lacks the header of a repository file");
   }
@@ -97,6 +80,12 @@ Result<RepositoryRecord> read_any_record(const std::filesystem::path& path) {
   if (!record) return make_damaged_file_error(path, record.error()->message);
   return record;
 }
+
+// Any other scheme gets the error for an invalid URL, instead of becoming a directory.
+Repository::Repository(std::filesystem::path path)
+    : path_(std::move(path)),
+      storage_(path_.native().find("://") == std::string::npos ? create_directory_storage(path_)
+                                                               : create_s3_storage(path_)) {}
 
 std::filesystem::path Repository::get_log_file_path(std::uint64_t file_number) const {
   return path_ / fmt::format("log/{:06}/{:010}", file_number / kLogFilesPerDirectory, file_number);
@@ -122,56 +111,32 @@ std::filesystem::path Repository::get_page_file_path(BackupNumber backup, PageId
   return get_backup_path(backup) / fmt::format("pages-{:016x}", fmt::underlying(first_page));
 }
 
-Result<std::optional<FileDescriptor>> Repository::try_lock_archive() const {
-  TRY(ensure_directory(path_));
-  TRY(check_directory_owner(path_));
-  return try_lock_file(path_ / kArchiveLockName);
+Result<std::unique_ptr<RepositoryLock>> Repository::try_lock_archive() const {
+  return storage_->try_lock(kArchiveLockName, /*may_create=*/true);
 }
 
-Result<FileDescriptor> Repository::lock_backups() const {
-  TRY(check_directory_owner(path_));
-  std::optional<FileDescriptor> lock = TRY(try_lock_file(path_ / kBackupLockName));
-  if (lock) return std::move(*lock);
+Result<std::unique_ptr<RepositoryLock>> Repository::lock_backups(bool may_create) const {
+  if (auto lock = TRY(storage_->try_lock(kBackupLockName, may_create))) return lock;
   return make_error(ErrorCode::kObjectInUse, "another process is backing up to or pruning {}",
                     path_.native());
 }
 
-Result<void> Repository::change_locked_directory(
-    const FileDescriptor& lock, absl::FunctionRef<Result<void>(const Repository&)> change) const {
-  const FileDescriptor directory = TRY(open_file(path_, O_RDONLY | O_DIRECTORY));
-  if (!has_lock_file(directory, lock)) {
-    return make_error(ErrorCode::kIoError, "{} was moved or replaced while it was in use",
-                      path_.native());
-  }
-  const std::string descriptor_path = fmt::format("/proc/self/fd/{}", directory.get_number());
-  Result<void> result = change(Repository(descriptor_path));
-  if (!result) absl::StrReplaceAll({{descriptor_path, path_.native()}}, &result.error()->message);
-  return result;
+Result<bool> Repository::has_file(const std::filesystem::path& path) const {
+  return TRY(storage_->find_file_size(path)).has_value();
 }
 
-Result<void> Repository::write_file(const FileDescriptor& lock, const std::filesystem::path& path,
-                                    const RepositoryRecord& record) const {
-  return change_locked_directory(lock, [&](const Repository& locked) {
-    return write_record(locked.path_ / path.lexically_relative(path_), record);
-  });
-}
-
-Result<void> Repository::remove_backup(const FileDescriptor& lock, BackupNumber backup) const {
-  return change_locked_directory(lock, [&](const Repository& locked) -> Result<void> {
-    if (!TRY(probe_path(locked.get_backup_path(backup)))) return {};
-    TRY(remove_file_durably(locked.get_manifest_path(backup)));
-    return remove_directory(locked.get_backup_path(backup));
-  });
+Result<void> Repository::remove_backup(RepositoryLock& lock, BackupNumber backup) const {
+  return lock.remove_directory(get_backup_path(backup), get_manifest_path(backup).filename());
 }
 
 Result<std::optional<ArchiveState>> Repository::find_state() const {
-  if (!TRY(probe_path(get_state_path()))) return find_newest_state();
+  if (!TRY(has_file(get_state_path()))) return find_newest_state();
   return TRY(read_record<ArchiveState>(get_state_path()));
 }
 
 Result<std::optional<ArchiveState>> Repository::find_newest_state() const {
   std::optional<ArchiveState> newest;
-  if (TRY(probe_path(get_state_path()))) newest = TRY(read_record<ArchiveState>(get_state_path()));
+  if (TRY(has_file(get_state_path()))) newest = TRY(read_record<ArchiveState>(get_state_path()));
   Result<std::optional<ArchiveState>> logged = find_logged_state();
   if (!logged && !newest) return logged;
   if (const std::optional<ArchiveState> copy = logged.value_or(std::nullopt)) {
@@ -190,10 +155,10 @@ Result<std::optional<ArchiveState>> Repository::find_newest_state() const {
 }
 
 Result<std::optional<ArchiveState>> Repository::find_logged_state() const {
-  for (auto directories = TRY(list_numbers(path_ / "log")); !directories.empty();
+  for (auto directories = TRY(list_numbers(*storage_, path_ / "log")); !directories.empty();
        directories.pop_back()) {
-    const std::vector<std::uint64_t> numbers = TRY(
-        list_numbers(get_log_file_path(directories.back() * kLogFilesPerDirectory).parent_path()));
+    const std::vector<std::uint64_t> numbers = TRY(list_numbers(
+        *storage_, get_log_file_path(directories.back() * kLogFilesPerDirectory).parent_path()));
     if (!numbers.empty()) return TRY(read_record<LogFile>(get_log_file_path(numbers.back()))).state;
   }
   return std::nullopt;
@@ -217,21 +182,21 @@ Result<PageFile> Repository::read_page_file(BackupNumber backup, const BackupSta
                                             PageId first_page) const {
   const std::filesystem::path path = get_page_file_path(backup, first_page);
   // A verification must read the disk, and a large backup must not displace other cached files.
-  evict_cached_file(path);
+  storage_->evict_file(path);
   PageFile file = TRY(read_record<PageFile>(path));
-  evict_cached_file(path);
+  storage_->evict_file(path);
   if (file.backup_id == start.backup_id && file.range.first == first_page) return file;
   return make_damaged_file_error(path, "it belongs to another backup, or was renamed");
 }
 
 Result<std::vector<BackupNumber>> Repository::list_backups() const {
-  return list_numbers(path_ / "backups");
+  return list_numbers(*storage_, path_ / "backups");
 }
 
 Result<std::vector<BackupNumber>> Repository::list_complete_backups() const {
   std::vector<BackupNumber> backups;
   for (const BackupNumber backup : TRY(list_backups())) {
-    if (TRY(probe_path(get_manifest_path(backup)))) backups.push_back(backup);
+    if (TRY(has_file(get_manifest_path(backup)))) backups.push_back(backup);
   }
   return backups;
 }
@@ -240,7 +205,7 @@ Result<void> Repository::check_log_files_exist(std::uint64_t first_number,
                                                std::uint64_t end_number) const {
   for (std::uint64_t number = first_number; number < end_number;) {
     const std::vector<std::uint64_t> existing =
-        TRY(list_numbers(get_log_file_path(number).parent_path()));
+        TRY(list_numbers(*storage_, get_log_file_path(number).parent_path()));
     const std::uint64_t directory_end =
         (number / kLogFilesPerDirectory + 1) * kLogFilesPerDirectory;
     for (; number < std::min(end_number, directory_end); ++number) {
@@ -252,25 +217,21 @@ Result<void> Repository::check_log_files_exist(std::uint64_t first_number,
   return {};
 }
 
-Result<std::uint64_t> Repository::remove_log_files_before(const FileDescriptor& lock,
+Result<std::uint64_t> Repository::remove_log_files_before(RepositoryLock& lock,
                                                           std::uint64_t file_number) const {
   std::uint64_t removed_count = 0;
-  const auto remove_files = [&](const Repository& locked) -> Result<void> {
-    for (const std::uint64_t directory_number : TRY(list_numbers(locked.path_ / "log"))) {
-      const std::uint64_t first_number = directory_number * kLogFilesPerDirectory;
-      if (first_number >= file_number) break;
-      const std::filesystem::path directory = locked.get_log_file_path(first_number).parent_path();
-      for (const std::uint64_t number : TRY(list_numbers(directory))) {
-        if (number >= file_number) break;
-        const std::filesystem::path path = locked.get_log_file_path(number);
-        if (unlink(path.c_str()) != 0) return make_file_error("remove", path);
-        ++removed_count;
-      }
-      if (first_number + kLogFilesPerDirectory <= file_number) TRY(remove_directory(directory));
+  for (const std::uint64_t directory_number : TRY(list_numbers(*storage_, path_ / "log"))) {
+    const std::uint64_t first_number = directory_number * kLogFilesPerDirectory;
+    if (first_number >= file_number) break;
+    const std::filesystem::path directory = get_log_file_path(first_number).parent_path();
+    for (const std::uint64_t number : TRY(list_numbers(*storage_, directory))) {
+      if (number >= file_number) break;
+      TRY(lock.remove_file(get_log_file_path(number)));
+      ++removed_count;
     }
-    return {};
-  };
-  TRY(change_locked_directory(lock, remove_files));
+    if (first_number + kLogFilesPerDirectory <= file_number)
+      TRY(lock.remove_directory(directory, /*first_name=*/""));
+  }
   return removed_count;
 }
 

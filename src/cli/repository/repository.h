@@ -1,10 +1,9 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <filesystem>
 
 #include "cli/repository/records.h"
+#include "cli/repository/repository_storage.h"
 #include "runtime/file.h"
 
 namespace quorate {
@@ -19,25 +18,21 @@ using BackupNumber = std::uint64_t;
 using RepositoryRecord =
     std::variant<ArchiveState, LogFile, BackupStart, PageFile, BackupManifest, ClockStepIndex>;
 
-// Creates or replaces the file atomically and durably, with its directories.
-Result<void> write_record(const std::filesystem::path& path, const RepositoryRecord& record);
-
-// These fail with kDataCorrupted if the file is truncated or damaged.
-Result<RepositoryRecord> read_any_record(const std::filesystem::path& path);
+[[nodiscard]] std::string encode_repository_file(const RepositoryRecord& record);
+Result<void> write_record(RepositoryLock& lock, const std::filesystem::path& path,
+                          const RepositoryRecord& record);
+// Fails with kDataCorrupted if bytes are truncated or damaged. path is for error messages.
+Result<RepositoryRecord> decode_repository_file(const std::filesystem::path& path,
+                                                const std::string& bytes);
 Failure make_damaged_file_error(const std::filesystem::path& path, std::string_view cause);
 
-template <typename T>
-Result<T> read_record(const std::filesystem::path& path) {
-  RepositoryRecord record = TRY(read_any_record(path));
-  if (T* const value = std::get_if<T>(&record)) return std::move(*value);
-  return make_damaged_file_error(path, "it holds another kind of record");
-}
-
-// The directory with the page backups and the log archive of one volume. Thread-safe.
+// The page backups and the log archive of one volume. Thread-safe.
 class Repository {
  public:
-  explicit Repository(std::filesystem::path path) : path_(std::move(path)) {}
+  // path is a directory, or the http or https URL of a prefix in an S3-compatible bucket.
+  explicit Repository(std::filesystem::path path);
 
+  [[nodiscard]] RepositoryStorage& get_storage() const { return *storage_; }
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   [[nodiscard]] std::filesystem::path get_state_path() const { return path_ / "state"; }
   [[nodiscard]] std::filesystem::path get_history_path() const { return path_ / "backup-history"; }
@@ -50,19 +45,23 @@ class Repository {
   [[nodiscard]] std::filesystem::path get_page_file_path(BackupNumber backup,
                                                          PageId first_page) const;
 
-  // Guards the state and the creation of log files. Returns nothing if another process has it.
-  [[nodiscard]] Result<std::optional<FileDescriptor>> try_lock_archive() const;
+  // Guards the state and the creation of log files. Returns nullptr if another process has it.
+  [[nodiscard]] Result<std::unique_ptr<RepositoryLock>> try_lock_archive() const;
   // Guards the backups and the removal of log files. Fails if another process has it.
-  [[nodiscard]] Result<FileDescriptor> lock_backups() const;
+  [[nodiscard]] Result<std::unique_ptr<RepositoryLock>> lock_backups(bool may_create = false) const;
 
-  // These fail with kIoError unless lock, which is one of the above, is of the directory that is
-  // now at the path. They change no other directory, even if it is replaced during the call.
-  [[nodiscard]] Result<void> write_file(const FileDescriptor& lock,
-                                        const std::filesystem::path& path,
-                                        const RepositoryRecord& record) const;
-  [[nodiscard]] Result<void> remove_backup(const FileDescriptor& lock, BackupNumber backup) const;
+  [[nodiscard]] Result<bool> has_file(const std::filesystem::path& path) const;
+
+  template <typename T>
+  [[nodiscard]] Result<T> read_record(const std::filesystem::path& path) const {
+    RepositoryRecord record = TRY(decode_repository_file(path, TRY(storage_->read_file(path))));
+    if (T* const value = std::get_if<T>(&record)) return std::move(*value);
+    return make_damaged_file_error(path, "it holds another kind of record");
+  }
+
+  [[nodiscard]] Result<void> remove_backup(RepositoryLock& lock, BackupNumber backup) const;
   // Returns how many it has removed.
-  [[nodiscard]] Result<std::uint64_t> remove_log_files_before(const FileDescriptor& lock,
+  [[nodiscard]] Result<std::uint64_t> remove_log_files_before(RepositoryLock& lock,
                                                               std::uint64_t file_number) const;
 
   // Returns the newest of the state file and its copies in the last log file and in the backups, or
@@ -87,12 +86,10 @@ class Repository {
                                                    std::uint64_t end_number) const;
 
  private:
-  // Calls change with a repository whose paths stay in the directory of lock.
-  [[nodiscard]] Result<void> change_locked_directory(
-      const FileDescriptor& lock, absl::FunctionRef<Result<void>(const Repository&)> change) const;
   [[nodiscard]] Result<std::optional<ArchiveState>> find_logged_state() const;
 
   std::filesystem::path path_;
+  std::shared_ptr<RepositoryStorage> storage_;
 };
 
 }  // namespace quorate

@@ -16,7 +16,8 @@ Result<NodeReport> create_report(const Repository& repository, UnixTime now) {
                   {"archive_gaps_total", state.gaps.size()}}};
   if (const std::optional<BackupNumber> number =
           TRY(find_backup(repository, state, std::nullopt))) {
-    const auto backup = TRY(read_record<BackupManifest>(repository.get_manifest_path(*number)));
+    const auto backup =
+        TRY(repository.read_record<BackupManifest>(repository.get_manifest_path(*number)));
     report.metrics.push_back({"last_backup_timestamp_seconds",
                               static_cast<std::uint64_t>(backup.consistent_time / 1'000'000)});
     if (has_gap_since(backup.start.archive, state)) {
@@ -77,9 +78,10 @@ Result<std::string> format_backup_table(const Repository& repository) {
   add_row("BACKUP", "KIND", "MB", "RESTORES TO");
   for (const BackupNumber number : TRY(repository.list_backups())) {
     const std::filesystem::path path = repository.get_manifest_path(number);
-    const Result<BackupManifest> manifest = read_record<BackupManifest>(path);
+    const Result<BackupManifest> manifest = repository.read_record<BackupManifest>(path);
     if (!manifest) {
-      add_row(number, is_existing_path(path) ? "unreadable" : "unfinished", "-", "-");
+      add_row(number, repository.has_file(path).value_or(true) ? "unreadable" : "unfinished", "-",
+              "-");
       continue;
     }
     const BackupManifest& backup = *manifest;

@@ -104,7 +104,7 @@ Result<RestoreSource> select_restore_source(const Repository& repository, Restor
                                             ProgressPrinter& progress) {
   const std::optional<UnixTime> time = target.time;
   ArchiveState state = TRY(repository.read_state());
-  if (!time && !is_existing_path(repository.get_state_path())) {
+  if (!time && !TRY(repository.has_file(repository.get_state_path()))) {
     return make_error(ErrorCode::kDataCorrupted,
                       "{} is missing, so the last log files may be too: the latest known point is "
                       "--to-time {}",

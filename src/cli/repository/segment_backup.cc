@@ -74,9 +74,8 @@ Result<void> write_page_file(BackupJob& job, ControlClient& client, PageRange re
       TRY(verify_block(block, origins));
     }
     if (TRY(job.history.confirm_origins(origins, initial_headers, stop))) {
-      return job.repository.write_file(
-          job.lock, job.repository.get_page_file_path(job.number, remaining.first),
-          std::move(file));
+      return write_record(job.lock, job.repository.get_page_file_path(job.number, remaining.first),
+                          std::move(file));
     }
     max_scan_count = std::max<std::size_t>(file.blocks.size() / 2, 1);
   }

@@ -12,7 +12,7 @@ namespace quorate {
 // What the threads of one backup share.
 struct BackupJob {
   const Repository& repository;
-  const FileDescriptor& lock;
+  RepositoryLock& lock;
   BackupNumber number = 0;
   BackupStart start;
   Credentials credentials;

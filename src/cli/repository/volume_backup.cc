@@ -23,7 +23,7 @@ constexpr Duration kStallReportDelay = std::chrono::seconds(3);
 class VolumeBackup {
  public:
   // The archiver requests `stop` if it fails.
-  VolumeBackup(const Repository& repository, const FileDescriptor& lock, VolumeClient& client,
+  VolumeBackup(const Repository& repository, RepositoryLock& lock, VolumeClient& client,
                const VolumeBackupOptions& options, std::stop_token stop)
       : repository_(repository),
         lock_(lock),
@@ -74,8 +74,8 @@ class VolumeBackup {
     if (!client_.is_clock_lead_confirmed()) {
       manifest.consistent_time = std::max(manifest.consistent_time, local_end_time);
     }
-    TRY(repository_.write_file(lock_, repository_.get_end_path(number), state));
-    TRY(repository_.write_file(lock_, repository_.get_manifest_path(number), manifest));
+    TRY(write_record(lock_, repository_.get_end_path(number), state));
+    TRY(write_record(lock_, repository_.get_manifest_path(number), manifest));
     progress_.print_line(fmt::format(
         "backup {} is complete and verified: {} MB scanned, {} MB in {} files ({} reused). It "
         "restores to {} or later",
@@ -94,7 +94,8 @@ class VolumeBackup {
     BackupStart start{.backup_id = generate_id(),
                       .archive = TRY(wait_for_archive(client_.get_cluster_time(), chosen))};
     TRY(confirm_history(start.archive));
-    Result<BackupStart> interrupted = read_record<BackupStart>(repository_.get_start_path(number));
+    Result<BackupStart> interrupted =
+        repository_.read_record<BackupStart>(repository_.get_start_path(number));
     const bool is_full = options_.is_full || number == 1 || (interrupted && !interrupted->since);
     if (!is_full) {
       Result<BackupChain> chain = load_backup_chain(repository_, start.archive.volume, number - 1);
@@ -115,7 +116,7 @@ class VolumeBackup {
       }
     }
     TRY(repository_.remove_backup(lock_, number));
-    TRY(repository_.write_file(lock_, repository_.get_start_path(number), start));
+    TRY(write_record(lock_, repository_.get_start_path(number), start));
     progress_.print_line(
         fmt::format("starting {} backup {}", start.since ? "incremental" : "full", number));
     return std::pair(start, start.archive.last_headers);
@@ -256,7 +257,7 @@ class VolumeBackup {
   }
 
   const Repository& repository_;
-  const FileDescriptor& lock_;
+  RepositoryLock& lock_;
   VolumeClient& client_;
   const VolumeBackupOptions& options_;
   std::stop_token stop_;
@@ -268,16 +269,14 @@ class VolumeBackup {
 Result<void> back_up_volume(const std::filesystem::path& cluster_file, const Repository& repository,
                             const VolumeBackupOptions& options) {
   const std::unique_ptr<VolumeClient> client = TRY(VolumeClient::create(cluster_file));
-  TRY(ensure_directory(repository.get_path()));
-  const FileDescriptor lock = TRY(repository.lock_backups());
-  TRY(ensure_directory(repository.get_backup_path(1).parent_path()));
+  const std::unique_ptr<RepositoryLock> lock = TRY(repository.lock_backups(/*may_create=*/true));
   std::stop_source stop;
   std::future<Result<void>> archiver = std::async(std::launch::async, [&] {
     Result<void> result = archive_logs(cluster_file, repository, stop.get_token());
     stop.request_stop();
     return result;
   });
-  Result<void> result = VolumeBackup(repository, lock, *client, options, stop.get_token()).run();
+  Result<void> result = VolumeBackup(repository, *lock, *client, options, stop.get_token()).run();
   stop.request_stop();
   TRY(archiver.get());
   return result;

@@ -19,7 +19,8 @@ class ArchiveCoverageTest : public RepositoryFixture {
   void skip_entries(UnixTime time) {
     state_.last_headers[1].position.index += 5;
     state_.end.complete_time = time;
-    ASSERT_TRUE(is_success(write_record(repository_.get_state_path(), state_)));
+    ASSERT_TRUE(
+        is_success(replace_file(repository_.get_state_path(), encode_repository_file(state_))));
   }
 };
 
@@ -145,20 +146,20 @@ TEST_F(ArchiveCoverageTest, InaccessibleManifestDoesNotMakeABackupUnfinished) {
 
 TEST_F(ArchiveCoverageTest, LockOfAMovedRepositoryAllowsNoWrite) {
   const Repository repository(directory_.get_path() / "repository");
-  const FileDescriptor lock = repository.try_lock_archive().value().value();
-  ASSERT_TRUE(is_success(repository.write_file(lock, repository.get_state_path(), state_)));
+  const std::unique_ptr<RepositoryLock> lock = repository.try_lock_archive().value();
+  ASSERT_TRUE(is_success(write_record(*lock, repository.get_state_path(), state_)));
   std::filesystem::rename(repository.get_path(), directory_.get_path() / "moved");
-  EXPECT_FALSE(repository.write_file(lock, repository.get_state_path(), state_));
+  EXPECT_FALSE(write_record(*lock, repository.get_state_path(), state_));
   EXPECT_FALSE(is_existing_path(repository.get_path()));
   ASSERT_TRUE(repository.try_lock_archive().value());
-  EXPECT_FALSE(repository.write_file(lock, repository.get_state_path(), state_));
+  EXPECT_FALSE(write_record(*lock, repository.get_state_path(), state_));
 }
 
 TEST_F(ArchiveCoverageTest, ReplacementDuringAWriteLeavesTheOtherDirectoryUnchanged) {
   const Repository repository(directory_.get_path() / "repository/");
   const std::filesystem::path other_path = directory_.get_path() / "other";
   std::filesystem::create_directory(other_path);
-  const FileDescriptor lock = repository.try_lock_archive().value().value();
+  const std::unique_ptr<RepositoryLock> lock = repository.try_lock_archive().value();
   const auto exchange_directories = [&] {
     EXPECT_EQ(renameat2(AT_FDCWD, repository.get_path().c_str(), AT_FDCWD, other_path.c_str(),
                         RENAME_EXCHANGE),
@@ -171,11 +172,11 @@ TEST_F(ArchiveCoverageTest, ReplacementDuringAWriteLeavesTheOtherDirectoryUnchan
     }
   });
   for (int write_count = 0; write_count < 200; ++write_count) {
-    std::ignore = repository.write_file(lock, repository.get_log_file_path(0), state_);
+    std::ignore = write_record(*lock, repository.get_log_file_path(0), state_);
   }
   exchanger = {};
   EXPECT_TRUE(std::filesystem::is_empty(other_path));
-  ASSERT_TRUE(is_success(repository.write_file(lock, repository.get_state_path(), state_)));
+  ASSERT_TRUE(is_success(write_record(*lock, repository.get_state_path(), state_)));
   EXPECT_TRUE(is_existing_path(repository.get_state_path()));
 }
 

@@ -16,9 +16,9 @@ class RepositoryFormatTest : public testing::Test {
  protected:
   // Returns the hexadecimal digits of the file after its header.
   std::string format_file(const RepositoryRecord& record) {
-    EXPECT_TRUE(is_success(write_record(path_, record)));
+    EXPECT_TRUE(is_success(replace_file(path_, encode_repository_file(record))));
     const std::string bytes = read_whole_file(path_).value();
-    EXPECT_EQ(encode(read_any_record(path_).value()), encode(record));
+    EXPECT_EQ(encode(decode_repository_file(path_, bytes).value()), encode(record));
     EXPECT_THAT(bytes, testing::StartsWith(file_header_));
     return absl::BytesToHexString(bytes.substr(file_header_.size()));
   }
@@ -65,8 +65,7 @@ TEST_F(RepositoryFormatTest, RefusesAnotherVersion) {
   std::string bytes = file_header_;
   bytes.back() = 2;
   append_big_endian(compute_checksum(bytes), bytes);
-  ASSERT_TRUE(is_success(replace_file(path_, bytes)));
-  EXPECT_THAT(is_success(read_any_record(path_)).message(),
+  EXPECT_THAT(is_success(decode_repository_file(path_, bytes)).message(),
               testing::HasSubstr("has format version 2, expected 1"));
 }
 

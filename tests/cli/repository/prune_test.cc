@@ -46,7 +46,7 @@ TEST_F(PruneTest, RemovesNothingIfTheRemainingBackupIsDamaged) {
 }
 
 TEST_F(PruneTest, RefusesDuringABackup) {
-  const FileDescriptor lock = repository_.lock_backups().value();
+  const std::unique_ptr<RepositoryLock> lock = repository_.lock_backups().value();
   EXPECT_THAT(prune_before(1000), testing::HasSubstr("another process is backing up"));
 }
 

@@ -33,7 +33,7 @@ class RepositoryFixture : public testing::Test {
   void add_clock_step(Slot slot, const ClockStep& step) {
     add_entry(slot, 0, get_indexes(state_.last_headers));
     entries_.at(slot).back().attempts = encode_clock_step(step);
-    const std::optional<FileDescriptor> lock = repository_.try_lock_archive().value();
+    const std::unique_ptr<RepositoryLock> lock = repository_.try_lock_archive().value();
     ASSERT_TRUE(lock &&
                 is_success(index_clock_steps(repository_, *lock, state_.end.file_count, entries_)));
   }
@@ -94,7 +94,8 @@ class RepositoryFixture : public testing::Test {
 
  private:
   static void write_file(const std::filesystem::path& path, const RepositoryRecord& record) {
-    ASSERT_TRUE(is_success(write_record(path, record)));
+    ASSERT_TRUE(is_success(ensure_directory(path.parent_path())));
+    ASSERT_TRUE(is_success(replace_file(path, encode_repository_file(record))));
   }
 
   EntriesBySlot entries_;
