@@ -110,7 +110,7 @@ class Measurement:
 
     def load_tables(self, servers: list[Server]) -> LoadGenerator:
         generator = LoadGenerator(self.options.bench, servers)
-        size = (f"--warehouses {self.options.warehouses}" if self.comparison.mix == "tpcc"
+        size = (f"--warehouses {self.options.warehouses}" if "tpcc" in self.comparison.mix
                 else f"--scale {self.options.scale} --connections 2")
         generator.run_command(
             f"load --mix {self.comparison.mix} {size} {self.options.load_options}")

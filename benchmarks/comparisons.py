@@ -81,6 +81,9 @@ COMPARISONS = {
                         for level in ("repeatable-read", "read-committed")],
                        # A transaction has about 30 round trips, which keeps the client busy.
                        f"{UNLIMITED_TRIES} --threads 16"),
+    "tpcc-functions": Comparison("tpcc-functions", [define_best_case("default")],
+                                 [define_best_case("default", "--isolation read-committed")],
+                                 UNLIMITED_TRIES),
     "pages": Comparison("application",
                         [Case("ten-minutes", f"{REPLAY} {APPLICATION_RATE}", seconds=600)],
                         counts_pages=True),

@@ -112,3 +112,29 @@ ALTER DOMAIN visit_number ADD CONSTRAINT is_new CHECK (VALUE > 1) NOT VALID;
 CREATE UNIQUE INDEX ON visits (number) INCLUDE (home, area) NULLS NOT DISTINCT;
 CREATE INDEX ON visits (archive.digest(token::text, 'sha1'));
 CREATE VIEW archive.visit_keys AS SELECT uuid_generate_v5(token, 'a') FROM visits;
+
+-- Functions, procedures and triggers.
+CREATE FUNCTION archive.make_code(prefix text DEFAULT 'P', number bigint DEFAULT nextval('invoice_numbers')) RETURNS text
+  LANGUAGE sql STRICT PARALLEL SAFE COST 5 AS 'SELECT prefix || number';
+CREATE FUNCTION is_code(text) RETURNS bool LANGUAGE sql IMMUTABLE AS $$ SELECT $1 LIKE 'P%' $$;
+CREATE TABLE pallets (code text DEFAULT archive.make_code() CHECK (is_code(code)), height int);
+CREATE TABLE pallet_changes (operation text, code text);
+CREATE FUNCTION find_pallets(minimum int) RETURNS SETOF pallets LANGUAGE sql STABLE
+  SECURITY DEFINER SET search_path = public, archive AS 'SELECT * FROM pallets WHERE height > minimum';
+CREATE VIEW high_pallets AS SELECT found.code, found.height FROM find_pallets(1) found (code, height);
+CREATE FUNCTION list_codes(high_pallets, VARIADIC text[]) RETURNS TABLE (code text, number int)
+  LANGUAGE sql AS 'SELECT unnest($2), 1';
+CREATE PROCEDURE add_pallet(new_height int, OUT new_code text) LANGUAGE plpgsql AS $$ BEGIN
+  INSERT INTO pallets (height) VALUES (new_height) RETURNING code INTO new_code; END $$;
+CREATE FUNCTION audit_pallet() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+  INSERT INTO public.pallet_changes VALUES (concat(TG_ARGV[0], TG_OP), NEW.code); RETURN NEW; END $$;
+CREATE TRIGGER audit AFTER INSERT OR UPDATE OF height ON pallets
+  FOR EACH ROW WHEN (is_code(NEW.code)) EXECUTE FUNCTION audit_pallet('row''s ');
+CREATE CONSTRAINT TRIGGER late AFTER INSERT ON pallets INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION audit_pallet();
+CREATE TRIGGER unused BEFORE INSERT OR TRUNCATE ON pallets EXECUTE FUNCTION audit_pallet();
+ALTER TABLE pallets DISABLE TRIGGER unused;
+COMMENT ON TRIGGER audit ON pallets IS 'Records changes';
+COMMENT ON PROCEDURE add_pallet IS 'Adds one';
+REVOKE ALL ON FUNCTION find_pallets FROM PUBLIC;
+GRANT EXECUTE ON ROUTINE find_pallets, add_pallet TO shop;
+CALL add_pallet(2, NULL);

@@ -13,7 +13,8 @@ from servers import PostgresqlOptions, start_postgresql  # noqa: E402
 # Above the ports of the cluster, and within the range of base_port.
 POSTGRESQL_PORT_OFFSET = 90
 RELATION_NAMES = ["customers", "orders", "order_lines", "audit_log", "revenue", "best_customers",
-                  "archive.orders", "archive.open_orders", "visits"]
+                  "archive.orders", "archive.open_orders", "visits", "high_pallets",
+                  "pallet_changes"]
 SEQUENCE_NAMES = ["customers_id_seq", "orders_id_seq", "invoice_numbers", "archive.orders_id_seq"]
 STATE_QUERIES = [
     *(f"TABLE {name} ORDER BY 1, 2" for name in RELATION_NAMES),

@@ -136,3 +136,29 @@ CREATE EXTENSION pgcrypto SCHEMA "Old Depot";
 ALTER TABLE loads ADD key uuid DEFAULT uuid_generate_v4();
 CREATE INDEX ON loads ("Old Depot".digest(key::text, 'sha1'));
 CREATE VIEW "Old Depot".load_keys AS SELECT uuid_generate_v5(key, 'a') FROM loads;
+
+-- Functions, procedures and triggers.
+CREATE FUNCTION "Old Depot".make_code(prefix text DEFAULT 'P', number bigint DEFAULT nextval('seals')) RETURNS text
+  LANGUAGE sql STRICT PARALLEL SAFE COST 5 AS 'SELECT prefix || number';
+CREATE FUNCTION is_code(text) RETURNS bool LANGUAGE sql IMMUTABLE AS $$ SELECT $1 LIKE 'P%' $$;
+CREATE TABLE pallets (code text DEFAULT "Old Depot".make_code() CHECK (is_code(code)), height int);
+CREATE TABLE pallet_changes (operation text, code text);
+CREATE FUNCTION find_pallets(minimum int) RETURNS SETOF pallets LANGUAGE sql STABLE
+  SECURITY DEFINER SET search_path = public, "Old Depot" AS 'SELECT * FROM pallets WHERE height > minimum';
+CREATE VIEW high_pallets AS SELECT found.code FROM find_pallets(1) found (code, height);
+CREATE FUNCTION list_codes(high_pallets, VARIADIC text[]) RETURNS TABLE (code text, number int)
+  LANGUAGE sql AS 'SELECT unnest($2), 1';
+CREATE PROCEDURE add_pallet(new_height int, OUT new_code text) LANGUAGE plpgsql AS $$ BEGIN
+  INSERT INTO pallets (height) VALUES (new_height) RETURNING code INTO new_code; END $$;
+CREATE FUNCTION audit_pallet() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+  INSERT INTO public.pallet_changes VALUES (concat(TG_ARGV[0], TG_OP), NEW.code); RETURN NEW; END $$;
+CREATE TRIGGER audit AFTER INSERT OR UPDATE OF height ON pallets
+  FOR EACH ROW WHEN (is_code(NEW.code)) EXECUTE FUNCTION audit_pallet('row''s ');
+CREATE CONSTRAINT TRIGGER late AFTER INSERT ON pallets INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION audit_pallet();
+CREATE TRIGGER unused BEFORE INSERT OR TRUNCATE ON pallets EXECUTE FUNCTION audit_pallet();
+ALTER TABLE pallets DISABLE TRIGGER unused;
+COMMENT ON TRIGGER audit ON pallets IS 'Records changes';
+COMMENT ON PROCEDURE add_pallet IS 'Adds one';
+REVOKE ALL ON FUNCTION find_pallets FROM PUBLIC;
+GRANT EXECUTE ON ROUTINE find_pallets, add_pallet TO clerk;
+CALL add_pallet(2, NULL);

@@ -61,7 +61,7 @@ TEST_F(BackupTest, EveryKindOfObjectSurvives) {
       source.execute("SELECT quote_ident(relname) FROM pg_class "
                      "WHERE relkind IN ('r', 'v') AND relnamespace = 'public'::regnamespace"),
       '\n');
-  ASSERT_EQ(relations.size(), 13);
+  ASSERT_EQ(relations.size(), 16);
   for (const std::string& relation : relations) {
     expect_same_result(fmt::format("SELECT count(*) FROM public.{}", relation));
     if (relation == "no_columns") continue;
@@ -83,6 +83,10 @@ TEST_F(BackupTest, EveryKindOfObjectSurvives) {
   expect_same_result("SELECT indexdef FROM pg_indexes ORDER BY 1");
   expect_same_result(
       "SELECT conname, convalidated, pg_get_constraintdef(oid) FROM pg_constraint ORDER BY 1");
+  expect_same_result(
+      "SELECT pg_get_functiondef(oid), proacl, obj_description(oid) FROM pg_proc ORDER BY 1");
+  expect_same_result(
+      "SELECT pg_get_triggerdef(oid), tgenabled, obj_description(oid) FROM pg_trigger ORDER BY 1");
   expect_same_result("SELECT viewname, definition FROM pg_views ORDER BY 1");
   expect_same_result(
       "SELECT seqrelid::regclass::text, seqtypid, seqstart, seqincrement, seqmin, seqmax,"

@@ -36,6 +36,16 @@ constexpr const char* kSchema = R"(
   INSERT INTO promise_vehicles VALUES (0), (1);
   CREATE TABLE promise_bookings (id bigserial PRIMARY KEY, vehicle_id integer);
   CREATE INDEX ON promise_bookings (vehicle_id);
+  CREATE TABLE promise_counters (client_id bigint PRIMARY KEY, value bigint);
+  CREATE TABLE promise_audit (id bigserial PRIMARY KEY, client_id bigint);
+  CREATE INDEX ON promise_audit (client_id);
+  CREATE FUNCTION promise_audit_counter() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+    INSERT INTO promise_audit (client_id) VALUES (NEW.client_id); RETURN NULL; END $$;
+  CREATE TRIGGER audit AFTER INSERT OR UPDATE ON promise_counters
+    FOR EACH ROW EXECUTE FUNCTION promise_audit_counter();
+  CREATE FUNCTION promise_increment(bigint) RETURNS void LANGUAGE sql AS $$
+    INSERT INTO promise_counters VALUES ($1, 1)
+    ON CONFLICT (client_id) DO UPDATE SET value = promise_counters.value + 1 $$;
   CREATE TABLE promise_jobs (id bigserial PRIMARY KEY);
   INSERT INTO promise_jobs SELECT -generate_series(1, {}))";
 
@@ -148,7 +158,7 @@ class ConstraintClient {
 
   Result<void> run_step() {
     uses_named_lock_ = false;
-    switch (draw_index(20)) {
+    switch (draw_index(22)) {
       case 0:
         return check_dependent_statements();
       case 1:
@@ -165,6 +175,9 @@ class ConstraintClient {
       case 9:
       case 10:
         return replace_job();
+      case 11:
+      case 12:
+        return check_audited_commit();
       default:
         return run_racing_transaction();
     }
@@ -297,6 +310,34 @@ class ConstraintClient {
     return row_count;
   }
 
+  // The trigger must have added one row for each acknowledged increment, and at most one for each
+  // whose outcome is unknown.
+  Result<void> check_audited_commit() {
+    const Result<std::int64_t> result =
+        commit_statement(fmt::format("SELECT promise_increment({})", client_id_));
+    if (!result) {
+      if (result.error()->code != ErrorCode::kSerializationFailure) ++unknown_increment_count_;
+      return Failure(result.error());
+    }
+    ++increment_count_;
+    // The connection that has committed sees every earlier increment.
+    connection_index_ = 1 - connection_index_;
+    const client::Rows rows =
+        TRY(TRY(switch_connection())
+                ->execute(fmt::format(
+                    "SELECT count(*), count(*) BETWEEN {1} AND {1} + {2} AND "
+                    "count(*) = (SELECT value FROM promise_counters WHERE client_id = {0}) "
+                    "FROM promise_audit WHERE client_id = {0}",
+                    client_id_, increment_count_, unknown_increment_count_)));
+    if (rows.at(0).at(1) != "t") {
+      return make_error(ErrorCode::kDataCorrupted,
+                        "{} audit rows for {} acknowledged and {} unknown increments", rows[0][0],
+                        increment_count_, unknown_increment_count_);
+    }
+    ++counts_["audited commits"];
+    return {};
+  }
+
   Result<void> check_dependent_statements() {
     const std::uint64_t key = kSharedKeyCount + (random_() >> 2U);
     for (const auto& [pattern, expected] : kDependentStatements) {
@@ -316,6 +357,10 @@ class ConstraintClient {
 
   std::vector<std::string> dsns_;
   std::mt19937_64 random_;
+  // The key of its row in promise_counters.
+  std::uint64_t client_id_ = random_() >> 1U;
+  std::int64_t increment_count_ = 0;
+  std::int64_t unknown_increment_count_ = 0;
   std::array<std::optional<Connection>, 2> connections_;
   std::size_t connection_index_ = 0;
   // Whether the current step does.

@@ -51,6 +51,7 @@ const std::map<std::string, Workload>& get_features() {
     features.merge(define_services_features());
     features.insert({{"hot-rows", define_hot_rows()},
                      {"tpcc", define_tpcc()},
+                     {"tpcc-functions", define_tpcc_functions()},
                      {"tpcc-foreign-keys", define_tpcc_foreign_keys()},
                      {"inserts", define_inserts()},
                      {"orm", define_orm()},

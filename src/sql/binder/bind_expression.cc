@@ -86,8 +86,12 @@ class ExpressionBinder {
   }
 
   Result<Expression> operator()(ast::Parameter parameter) const {
+    const StatementFrame& frame = *state_.context.statement;
+    const int max_number = frame.named_parameters == nullptr || frame.is_enforcing_foreign_keys
+                               ? ast::kMaxParameterCount
+                               : frame.named_parameters->argument_count;
     if (!clause_.allows_subqueries_and_parameters || state_.current_view != nullptr ||
-        parameter.number < 1 || parameter.number > ast::kMaxParameterCount) {
+        parameter.number < 1 || parameter.number > max_number) {
       return make_error(ErrorCode::kUndefinedParameter, "there is no parameter ${}",
                         parameter.number);
     }
@@ -333,6 +337,12 @@ class ExpressionBinder {
     }
     for (Expression& index : std::span(operands).subspan(1)) {
       index = TRY(coerce_assignment(state_, std::move(index), {TypeId::kInt4}, "array subscript"));
+    }
+    if (is_trigger_argument_array(state_, operands[0])) {
+      for (Expression& index : std::span(operands).subspan(1)) {
+        index = TRY(make_operator(state_, "+", std::move(index),
+                                  make_constant(Value::from_integer(1), TypeId::kInt4)));
+      }
     }
     Function function = TRY(resolve_function(function_name, get_type_ids(operands)));
     Expression result =

@@ -6,6 +6,7 @@
 #include "sql/binder/bind_index.h"
 #include "sql/binder/bind_join.h"
 #include "sql/binder/bind_record.h"
+#include "sql/binder/bind_routine.h"
 #include "sql/binder/coercion.h"
 #include "sql/binder/collation.h"
 #include "sql/binder/column_name.h"
@@ -174,9 +175,15 @@ class FromBinder {
     ScopeTable table{.name = alias.empty() ? choose_column_name(function.calls[0]) : alias};
     const auto* first_call = std::get_if<ast::FunctionCall>(&function.calls[0].node);
     if (function.calls.size() == 1 && !function.has_ordinality &&
-        (first_call == nullptr || !is_set_function_name(first_call->name.name))) {
+        (first_call == nullptr || first_call->is_procedure ||
+         (!is_set_function_name(first_call->name.name) &&
+          !may_call_set_routine(state_, *first_call)))) {
       BoundQuery query{.root = plan::make_single_row(), .first_slot = first_slot};
       query.columns.push_back({table.name, TRY(bind_expression(clause, function.calls[0]))});
+      if (const RoutineSchema* routine = find_called_routine(state_, query.columns[0].value);
+          routine != nullptr && !get_result_column_name(*routine).empty()) {
+        query.columns[0].name = get_result_column_name(*routine);
+      }
       BoundFrom result = TRY(make_derived_table(state_, std::move(query), table.name));
       result.tables[0].is_scalar = true;
       return result;
@@ -211,7 +218,8 @@ class FromBinder {
   static Result<void> append_set_functions(const Clause& clause, const ast::Expression& expression,
                                            std::vector<plan::SetFunctionCall>& calls) {
     const auto* call = std::get_if<ast::FunctionCall>(&expression.node);
-    if (call == nullptr || !is_set_function_name(call->name.name)) {
+    if (call == nullptr || (!is_set_function_name(call->name.name) &&
+                            list_candidate_routines(clause.state, *call).empty())) {
       return make_unsupported_error("a scalar function in ROWS FROM or with ORDINALITY");
     }
     if (call->name.name != "unnest" || expression.operands.empty()) {

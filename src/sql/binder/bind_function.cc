@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/binder/bind_record.h"
+#include "sql/binder/bind_routine.h"
 #include "sql/binder/bind_window.h"
 #include "sql/binder/coercion.h"
 #include "sql/binder/collation.h"
@@ -51,10 +52,18 @@ Result<void> check_schema(StatementState& state, const ast::QualifiedName& name)
                     name.name);
 }
 
+Result<void> check_built_in_call(StatementState& state, const ast::FunctionCall& call) {
+  TRY(check_schema(state, call.name));
+  if (!call.is_variadic && call.argument_names.empty()) return {};
+  return make_unsupported_error(fmt::format(
+      "VARIADIC or a named argument for {}, which no user has defined,", call.name.name));
+}
+
 Result<void> check_plain_call(const ast::FunctionCall& call) {
-  if (!call.has_star && !call.is_distinct && call.order_by.empty() && !call.filter) return {};
+  if (!call.has_star && !call.is_distinct && call.order_by.empty() && !call.filter && !call.window)
+    return {};
   return make_error(ErrorCode::kWrongObjectType,
-                    "*, DISTINCT, ORDER BY and FILTER require an aggregate, which {} is not",
+                    "*, DISTINCT, ORDER BY, FILTER and OVER require an aggregate, which {} is not",
                     call.name.name);
 }
 
@@ -258,6 +267,52 @@ Result<void> check_distinct_aggregate(const plan::AggregateCall& call) {
   return {};
 }
 
+Failure make_set_function_error(const Clause& clause) {
+  return make_unsupported_error(fmt::format("a set-returning function in {}", clause.name));
+}
+
+std::vector<ScopeColumn> add_set_function(const Clause& clause, plan::SetFunctionCall call,
+                                          bool is_volatile) {
+  std::vector<ScopeColumn> columns = list_function_columns(call, call.name);
+  Slot slot = clause.calls->add_set_function(clause.state, std::move(call), is_volatile);
+  for (ScopeColumn& column : columns) {
+    column.slot = slot++;
+  }
+  return columns;
+}
+
+// Returns the current row of a set-returning call as one value.
+Expression make_row_value(StatementState& state, std::span<const ScopeColumn> columns) {
+  if (columns.size() == 1) return columns[0].make_reference();
+  std::vector<OutputColumn> fields;
+  fields.reserve(columns.size());
+  for (const ScopeColumn& column : columns) {
+    fields.push_back({column.name, column.make_reference()});
+  }
+  return make_record_constructor(state, std::move(fields));
+}
+
+// Binds a call of a name that a routine has, and a built-in function may have too.
+Result<Expression> bind_routine_name(const Clause& clause, const ast::FunctionCall& call,
+                                     std::span<const ast::Expression> arguments) {
+  TRY(check_plain_call(call));
+  Clause argument_clause = clause;
+  argument_clause.allows_set_functions &= !may_call_set_routine(clause.state, call);
+  std::vector<Expression> values = TRY(bind_expressions(argument_clause, arguments));
+  std::optional<Expression> result = TRY(try_bind_routine_call(clause.state, call, values));
+  if (!result) {
+    TRY(check_built_in_call(clause.state, call));
+    return make_scalar_call(clause.state, call.name.name, std::move(values));
+  }
+  if (!find_called_routine(clause.state, *result)->returns_set) return std::move(*result);
+  if (!clause.allows_set_functions) return make_set_function_error(clause);
+  const bool is_volatile = plan::is_volatile(*result);
+  return make_row_value(
+      clause.state,
+      add_set_function(clause, make_set_routine_call(clause.state, std::move(*result)),
+                       is_volatile));
+}
+
 }  // namespace
 
 Result<Expression> bind_key(const Clause& clause, const ast::Expression& expression) {
@@ -300,8 +355,15 @@ Result<plan::AggregateCall> bind_aggregate_call(const Clause& clause, const ast:
 
 Result<plan::SetFunctionCall> bind_set_function(const Clause& clause, const ast::FunctionCall& call,
                                                 std::span<const ast::Expression> arguments) {
-  TRY(check_schema(clause.state, call.name));
   TRY(check_plain_call(call));
+  if (!list_candidate_routines(clause.state, call).empty()) {
+    std::vector<Expression> values = TRY(bind_expressions(clause, arguments));
+    std::optional<Expression> routine = TRY(try_bind_routine_call(clause.state, call, values));
+    if (routine) return make_set_routine_call(clause.state, std::move(*routine));
+    return make_unsupported_error(
+        fmt::format("calling the built-in {} without pg_catalog here", call.name.name));
+  }
+  TRY(check_built_in_call(clause.state, call));
   plan::SetFunctionCall result{.name = call.name.name,
                                .arguments = TRY(bind_expressions(clause, arguments))};
   result.function = TRY(resolve_set_function(result.name, get_type_ids(result.arguments)));
@@ -329,26 +391,22 @@ std::vector<ScopeColumn> list_function_columns(const plan::SetFunctionCall& call
 Result<std::vector<ScopeColumn>> extract_set_function(const Clause& clause,
                                                       const ast::FunctionCall& call,
                                                       std::span<const ast::Expression> arguments) {
-  if (!clause.allows_set_functions || call.window) {
-    return make_unsupported_error(fmt::format("a set-returning function in {}", clause.name));
-  }
+  if (!clause.allows_set_functions || call.window) return make_set_function_error(clause);
   Clause argument_clause = clause;
   argument_clause.name = "arguments of a set-returning function";
   argument_clause.allows_set_functions = false;
   const int volatile_call_count = clause.state.volatile_call_count;
   plan::SetFunctionCall bound = TRY(bind_set_function(argument_clause, call, arguments));
-  std::vector<ScopeColumn> columns = list_function_columns(bound, bound.name);
-  Slot slot = clause.calls->add_set_function(
-      clause.state, std::move(bound), clause.state.volatile_call_count != volatile_call_count);
-  for (ScopeColumn& column : columns) {
-    column.slot = slot++;
-  }
-  return columns;
+  return add_set_function(clause, std::move(bound),
+                          clause.state.volatile_call_count != volatile_call_count);
 }
 
 Result<Expression> bind_function_call(const Clause& clause, const ast::FunctionCall& call,
                                       std::span<const ast::Expression> arguments) {
-  TRY(check_schema(clause.state, call.name));
+  if (call.is_procedure || !list_candidate_routines(clause.state, call).empty()) {
+    return bind_routine_name(clause, call, arguments);
+  }
+  TRY(check_built_in_call(clause.state, call));
   const std::string& name = call.name.name;
   if (call.window) return extract_window_call(clause, call, arguments);
   if (call.is_within_group || is_aggregate_name(name)) {
@@ -358,16 +416,8 @@ Result<Expression> bind_function_call(const Clause& clause, const ast::FunctionC
   if (is_window_function_name(name)) {
     return make_error(ErrorCode::kWrongObjectType, "window function {} requires OVER", name);
   }
-  if (is_set_function_name(name)) {
-    const std::vector<ScopeColumn> columns = TRY(extract_set_function(clause, call, arguments));
-    if (columns.size() == 1) return columns[0].make_reference();
-    std::vector<OutputColumn> fields;
-    fields.reserve(columns.size());
-    for (const ScopeColumn& column : columns) {
-      fields.push_back({column.name, column.make_reference()});
-    }
-    return make_record_constructor(clause.state, std::move(fields));
-  }
+  if (is_set_function_name(name))
+    return make_row_value(clause.state, TRY(extract_set_function(clause, call, arguments)));
   Expression result =
       TRY(make_scalar_call(clause.state, name, TRY(bind_expressions(clause, arguments))));
   TRY(check_plain_call(call));

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "sql/binder/bind_index.h"
+#include "sql/binder/bind_record.h"
 #include "sql/binder/bind_select.h"
 #include "sql/binder/new_row.h"
 
@@ -11,6 +12,11 @@ namespace quorate::binder {
 namespace {
 
 using plan::Modify;
+
+TriggerEvent get_trigger_event(QueryCommand command) {
+  if (command == QueryCommand::kInsert) return TriggerEvent::kInsert;
+  return command == QueryCommand::kUpdate ? TriggerEvent::kUpdate : TriggerEvent::kDelete;
+}
 
 Result<const TableSchema*> resolve_target(StatementState& state, const ast::QualifiedName& name,
                                           QueryCommand command) {
@@ -27,6 +33,7 @@ Result<const TableSchema*> resolve_target(StatementState& state, const ast::Qual
   }
   state.record_access((*table)->id, command);
   state.plan.is_modifying = true;
+  state.plan.fires_before_triggers |= (*table)->has_before_trigger(get_trigger_event(command));
   state.plan.changed_tables.push_back(*table);
   state.plan.is_writing = true;
   return *table;
@@ -166,8 +173,24 @@ class InsertBinder {
   Result<Node> bind_source() {
     if (!insert_.source) return plan::make_single_row();
     const auto* values = std::get_if<ast::Values>(&insert_.source->body);
-    if (values != nullptr && insert_.source->has_only_body()) return bind_values(*values);
-    BoundQuery query = TRY(bind_query(state_, outer_, *insert_.source));
+    if (values == nullptr || !insert_.source->has_only_body())
+      return bind_query_source(*insert_.source);
+    const auto is_wildcard = [](const ast::Expression& value) {
+      const auto* reference = std::get_if<ast::ColumnReference>(&value.node);
+      return is_field_wildcard(value) || (reference != nullptr && reference->column.empty());
+    };
+    if (values->rows.size() > 1 || std::ranges::none_of(values->rows[0], is_wildcard))
+      return bind_values(*values);
+    // A select list expands NEW.* to its fields.
+    ast::Select select;
+    for (const ast::Expression& value : values->rows[0]) {
+      select.items.push_back({.expression = value});
+    }
+    return bind_query_source({.body = std::move(select)});
+  }
+
+  Result<Node> bind_query_source(const ast::Query& source) {
+    BoundQuery query = TRY(bind_query(state_, outer_, source));
     const std::vector<std::uint16_t> columns = TRY(resolve_columns(query.columns.size()));
     for (std::size_t index = 0; index < columns.size(); ++index) {
       row_.assign_column(columns[index],
@@ -201,6 +224,7 @@ class InsertBinder {
 
     state_.record_access(table_.id, QueryCommand::kSelect);
     state_.record_access(table_.id, QueryCommand::kUpdate);
+    state_.plan.fires_before_triggers |= table_.has_before_trigger(TriggerEvent::kUpdate);
     clause.old_first_slot = state_.allocate_slots(table_.columns.size());
     Scope scope{.parent = &outer_};
     TRY(add_tables(
@@ -292,9 +316,8 @@ Result<BoundQuery> bind_update(StatementState& state, const Scope& outer,
   // RETURNING sees the new values.
   for (const plan::Assignment& assignment : modify.new_row.assignments) {
     const Slot column_index = assignment.slot - modify.new_row.first_slot;
-    if (!modify.updated_columns[column_index]) continue;
     search.scope.tables[0].columns[column_index].slot = assignment.slot;
-    add_read_slots(assignment.value, search.read_slots);
+    if (modify.updated_columns[column_index]) add_read_slots(assignment.value, search.read_slots);
   }
   return finish_search(state, std::move(search), update.returning);
 }

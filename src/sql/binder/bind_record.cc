@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/binder/bind_variable.h"
 #include "sql/binder/binder.h"
 #include "sql/binder/coercion.h"
 #include "types/record.h"
@@ -125,6 +126,10 @@ Expression make_record_constructor(StatementState& state, std::vector<OutputColu
                           std::move(arguments));
 }
 
+Type make_record_type(StatementState& state, std::vector<RecordField> fields) {
+  return {TypeId::kRecord, register_shape(state, std::move(fields))};
+}
+
 bool can_convert_fields(const Expression& expression, TypeId target) {
   return expression.type.id == TypeId::kRecord && is_composite_type(target) &&
          is_constructor(expression);
@@ -155,9 +160,8 @@ Result<std::vector<Expression>> bind_row_elements(const Clause& clause,
   std::vector<Expression> row;
   for (const ast::Expression& element : elements) {
     const auto* reference = std::get_if<ast::ColumnReference>(&element.node);
-    if (is_field_wildcard(element)) {
-      for (OutputColumn& field :
-           TRY(expand_fields(clause.state, TRY(bind_expression(clause, element.operands[0]))))) {
+    if (const std::optional<Expression> record = TRY(bind_expanded_record(clause, element))) {
+      for (OutputColumn& field : TRY(expand_fields(clause.state, *record))) {
         row.push_back(std::move(field.value));
       }
     } else if (reference == nullptr || !reference->column.empty()) {
@@ -190,7 +194,7 @@ Result<Expression> bind_row_constructor(const Clause& clause,
 Result<Expression> bind_whole_row(const Clause& clause, const ScopeTable& table) {
   StatementState& state = clause.state;
   // In PostgreSQL it would follow later changes to the table's columns, which stored SQL does not.
-  if (state.trace != nullptr &&
+  if (state.trace != nullptr && !state.is_trigger_condition &&
       (table.schema != nullptr || !clause.allows_subqueries_and_parameters)) {
     return make_unsupported_error("a whole row of a table in a view or constraint");
   }
@@ -228,6 +232,14 @@ Result<Expression> select_field(StatementState& state, Expression record, std::s
 bool is_field_wildcard(const ast::Expression& expression) {
   const auto* selection = std::get_if<ast::FieldSelection>(&expression.node);
   return selection != nullptr && selection->name.empty();
+}
+
+Result<std::optional<Expression>> bind_expanded_record(const Clause& clause,
+                                                       const ast::Expression& expression) {
+  if (is_field_wildcard(expression)) return bind_expression(clause, expression.operands[0]);
+  const auto* reference = std::get_if<ast::ColumnReference>(&expression.node);
+  if (reference == nullptr || !reference->column.empty()) return std::nullopt;
+  return bind_variable(clause, *reference);
 }
 
 Result<std::vector<OutputColumn>> expand_fields(StatementState& state, const Expression& record) {

@@ -16,6 +16,9 @@ namespace quorate::binder {
 Expression make_record_constructor(StatementState& state, std::vector<OutputColumn> columns,
                                    TypeId type = TypeId::kRecord);
 
+// Returns the type record with known fields.
+Type make_record_type(StatementState& state, std::vector<RecordField> fields);
+
 // Returns whether expression is a constructor of the type record, and target a composite type.
 [[nodiscard]] bool can_convert_fields(const Expression& expression, TypeId target);
 // Requires can_convert_fields.
@@ -34,6 +37,9 @@ Result<Expression> select_field(StatementState& state, Expression record, std::s
 
 // Returns whether expression is `(record).*`.
 [[nodiscard]] bool is_field_wildcard(const ast::Expression& expression);
+// Returns the record of `(record).*` or `variable.*`, and nullopt for any other expression.
+Result<std::optional<Expression>> bind_expanded_record(const Clause& clause,
+                                                       const ast::Expression& expression);
 // Returns the columns of `(record).*`. As in PostgreSQL, each of them evaluates record.
 Result<std::vector<OutputColumn>> expand_fields(StatementState& state, const Expression& record);
 

@@ -33,6 +33,10 @@ Result<void> append_select_item(const Clause& clause, const ast::SelectItem& ite
   const ast::Expression& expression = item.expression;
   const auto* reference = std::get_if<ast::ColumnReference>(&expression.node);
   if (reference != nullptr && reference->column.empty()) {
+    if (const std::optional<Expression> record = TRY(bind_expanded_record(clause, expression))) {
+      std::ranges::move(TRY(expand_fields(clause.state, *record)), std::back_inserter(outputs));
+      return {};
+    }
     std::vector<ScopeColumn> columns = TRY(expand_star(clause.scope, *reference));
     trace_column_reference(clause.state, clause.scope, expression.position, columns);
     for (ScopeColumn& column : columns) {

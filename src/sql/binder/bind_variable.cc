@@ -23,16 +23,22 @@ bool names_column(const Scope& scope, const ast::ColumnReference& reference) {
 
 Result<Expression> bind_entry(const Clause& clause, const NamedParameter& entry) {
   const auto bind_parameter = [&](std::size_t offset) {
-    return bind_expression(
-        clause, {.node = ast::Parameter{.number = entry.number + static_cast<int>(offset)}});
+    const auto index = static_cast<std::uint32_t>(entry.number - 1 + offset);
+    return plan::make_expression(plan::ParameterReference{index},
+                                 clause.state.plan.parameter_types.at(index));
   };
   if (entry.kind == NamedParameter::Kind::kValue) return bind_parameter(0);
   std::vector<OutputColumn> fields;
   for (const std::string& name : entry.field_names) {
-    Expression value = TRY(bind_parameter(fields.size()));
+    Expression value = bind_parameter(fields.size());
     fields.push_back({.name = name, .value = std::move(value)});
   }
-  return make_record_constructor(clause.state, std::move(fields));
+  Expression record = make_record_constructor(clause.state, std::move(fields), entry.row_type);
+  if (entry.row_type == TypeId::kRecord) return record;
+  const Type type = record.type;
+  return plan::make_expression(plan::Construct::kCase, type,
+                               bind_parameter(entry.field_names.size()),
+                               plan::make_expression(plan::Constant{}, type), std::move(record));
 }
 
 Result<Expression> bind_field(const Clause& clause, const NamedParameter& record,
@@ -82,6 +88,13 @@ Result<std::optional<Expression>> bind_variable(const Clause& clause,
   }
   return is_field && !reference.column.empty() ? bind_field(clause, *entry, reference.column)
                                                : bind_entry(clause, *entry);
+}
+
+bool is_trigger_argument_array(const StatementState& state, const Expression& expression) {
+  const NamedParameters* const names = state.context.statement->named_parameters;
+  const auto* parameter = expression.get_if<plan::ParameterReference>();
+  return names != nullptr && parameter != nullptr &&
+         std::cmp_equal(parameter->index + 1, names->trigger_arguments_number);
 }
 
 }  // namespace quorate::binder

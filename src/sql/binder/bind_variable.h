@@ -10,4 +10,8 @@ namespace quorate::binder {
 Result<std::optional<Expression>> bind_variable(const Clause& clause,
                                                 const ast::ColumnReference& reference);
 
+// Returns whether expression is the variable TG_ARGV.
+[[nodiscard]] bool is_trigger_argument_array(const StatementState& state,
+                                             const Expression& expression);
+
 }  // namespace quorate::binder

@@ -46,6 +46,7 @@ Result<Plan> bind_statement(const ast::Query& query, StatementContext& context,
                             get_scalar_type(type.id) == TypeId::kRecord ? Type{type.id} : type});
   }
   plan.query = TRY(finish_query(state, std::move(bound)));
+  if (plan.call_outputs && plan.call_outputs->empty()) plan.returns_rows = false;
   TRY(check_parameter_types(plan.parameter_types));
   return plan;
 }
@@ -90,6 +91,26 @@ Result<plan::Expression> bind_stored_expression(std::string_view sql, StatementC
                                                 std::string_view clause_name) {
   const StoredSqlScope scope(context);
   return bind_row_expression(TRY(parse_expression(sql)), context, table, type, clause_name);
+}
+
+Result<plan::Expression> bind_trigger_condition(const ast::Expression& condition,
+                                                StatementContext& context, const TableSchema& table,
+                                                BindingTrace* trace) {
+  Plan plan;
+  binder::StatementState state(context, plan);
+  binder::Scope scope;
+  for (const char* name : {"old", "new"}) {
+    const auto first_slot = static_cast<plan::Slot>(scope.tables.size() * table.columns.size());
+    scope.tables.push_back(binder::make_scope_table(name, *context.catalog, table, first_slot));
+    scope.tables.back().relation_id = table.id;
+  }
+  state.trace = trace;
+  state.is_trigger_condition = true;
+  return binder::bind_condition({.state = state,
+                                 .scope = scope,
+                                 .name = "trigger WHEN conditions",
+                                 .allows_subqueries_and_parameters = false},
+                                condition, "WHEN");
 }
 
 }  // namespace quorate

@@ -40,4 +40,9 @@ Result<plan::Expression> bind_stored_expression(std::string_view sql, StatementC
                                                 const TableSchema* table, Type type,
                                                 std::string_view clause_name);
 
+// The slots are the columns of OLD, then those of NEW.
+Result<plan::Expression> bind_trigger_condition(const ast::Expression& condition,
+                                                StatementContext& context, const TableSchema& table,
+                                                BindingTrace* trace = nullptr);
+
 }  // namespace quorate

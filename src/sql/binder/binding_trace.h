@@ -59,6 +59,8 @@ struct BindingTrace {
   // The relations, user types and schemas that regclass, regtype and regnamespace literals
   // name, and the user types of casts.
   std::vector<ObjectId> named_objects;
+  // The positions of the names of routines, which are in named_objects too.
+  std::set<int> routine_positions;
   // By position, the name of each type that widens_null_if has given to a call.
   std::map<int, std::string> widened_calls;
   // The field names of whole-row references, which can become JSON keys.

@@ -157,7 +157,8 @@ void NewRowBuilder::assign_old_values(Slot old_first_slot) {
 }
 
 bool NewRowBuilder::needs_all_columns() const {
-  return !table_.checks.empty() || std::ranges::any_of(table_.columns, &ColumnSchema::is_generated);
+  return !table_.checks.empty() || !table_.triggers.empty() ||
+         std::ranges::any_of(table_.columns, &ColumnSchema::is_generated);
 }
 
 Result<plan::NewRow> NewRowBuilder::finish() {

@@ -99,6 +99,7 @@ class StatementState {
   plan::SlotSet outer_call_slots;
   // The innermost view whose definition is being bound.
   const ViewSchema* current_view = nullptr;
+  bool is_trigger_condition = false;
   // Null unless DDL asks for it.
   BindingTrace* trace = nullptr;
   // The view that the statement defines. Only its column limits are used.

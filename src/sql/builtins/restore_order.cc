@@ -16,7 +16,9 @@ constexpr std::size_t kMaxNarrowColumnCount = 29;
 
 std::vector<ObjectId> list_relation_ids(const Catalog& catalog, std::string_view sql) {
   std::vector<ObjectId> ids = list_named_objects(catalog, sql).value_or(std::vector<ObjectId>());
-  std::erase_if(ids, [&](ObjectId id) { return !find_relation_entry(catalog, id); });
+  std::erase_if(ids, [&](ObjectId id) {
+    return !find_relation_entry(catalog, id) && catalog.find_object<RoutineSchema>(id) == nullptr;
+  });
   return ids;
 }
 
@@ -123,6 +125,16 @@ std::vector<Definition> RestoreOrder::list_prerequisites(Definition definition) 
           source->columns, view->column_id_limits[index], {}, &ColumnSchema::id);
       add_columns(*source, first_hidden - source->columns.begin(), result);
     }
+  } else if (const auto* routine = catalog_.find_object<RoutineSchema>(definition.relation_id)) {
+    const auto add_type = [&](Type type) {
+      if (const CatalogObject* object = catalog_.find_type_object(type.id))
+        add_relation(get_object_id(*object), result);
+    };
+    add_type(routine->result_type);
+    for (const RoutineParameter& parameter : routine->parameters) {
+      add_type(parameter.type);
+      add_named_relations(parameter.default_sql, result);
+    }
   } else {
     const IndexReference index = get_index(definition.relation_id);
     add_columns(*index.table, count_required_columns(*index.index), result);
@@ -136,6 +148,12 @@ std::vector<Definition> RestoreOrder::list_prerequisites(Definition definition) 
 void RestoreOrder::add_relation(ObjectId id, std::vector<Definition>& definitions) const {
   if (indexes_.contains(id) || catalog_.find_object<ViewSchema>(id) != nullptr) {
     definitions.push_back({id});
+  } else if (const auto* routine = catalog_.find_object<RoutineSchema>(id)) {
+    // A routine cannot be overloaded once stored SQL calls it.
+    for (const RoutineSchema* overload :
+         catalog_.list_routines(catalog_.get_namespace_of(id), routine->name)) {
+      definitions.push_back({overload->id});
+    }
   } else if (table_steps_.contains(id)) {
     definitions.push_back(table_steps_.at(id));
   }

@@ -8,7 +8,7 @@
 
 namespace quorate {
 
-// A view, an index, or the step that gives a table column_count columns.
+// A view, an index, a routine, or the step that gives a table column_count columns.
 struct Definition {
   ObjectId relation_id = 0;
   std::size_t column_count = 0;

@@ -1,6 +1,5 @@
 #include "sql/builtins/restore_script.h"
 
-#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -20,6 +19,7 @@
 #include "sql/parser/format.h"
 #include "sql/plan/privileges.h"
 #include "sql/system/definitions.h"
+#include "sql/system/routine_definitions.h"
 #include "sql/system/table_builder.h"
 #include "types/enum_type.h"
 #include "types/storage_encoding.h"
@@ -36,22 +36,6 @@ std::string format_sequence_options(const Catalog& catalog, const SequenceSchema
                      format_type(sequence.type), sequence.increment, sequence.minimum,
                      sequence.maximum, sequence.start, sequence.is_cyclic ? "" : "NO ",
                      cache_size ? fmt::format(" CACHE {}", *cache_size) : "");
-}
-
-// Each part of the name is an identifier, whose length is limited.
-std::string format_setting_name(const std::string& name) {
-  std::vector<std::string> parts = absl::StrSplit(name, '.');
-  std::ranges::transform(parts, parts.begin(), quote_identifier);
-  return fmt::to_string(fmt::join(parts, "."));
-}
-
-// SET takes each element of search_path as a literal of its own.
-std::string format_setting_value(const ObjectOption& option) {
-  std::vector<std::string> elements = {option.value};
-  if (option.name == "search_path")
-    elements = split_identifiers(option.value, ',').value_or(elements);
-  std::ranges::transform(elements, elements.begin(), quote_literal);
-  return fmt::to_string(fmt::join(elements, ", "));
 }
 
 std::string format_role(const RoleSchema& role) {
@@ -91,12 +75,14 @@ class ScriptBuilder {
     TRY(add_indexes());
     stage_ = "views";
     TRY(add_views());
+    TRY(add_routines());
     stage_ = "rows";
     add_rows(/*with_relation_names=*/true);
     stage_ = "constraints";
     add_steps(late_domain_steps_);
     add_defaults();
     add_unvalidated_constraints();
+    add_triggers();
     stage_ = "validation";
     add_validations();
     add_steps(domain_validations_);
@@ -134,6 +120,8 @@ class ScriptBuilder {
   [[nodiscard]] std::string format_grant_target(ObjectId id) const {
     if (const auto* schema = catalog_.find_object<NamespaceSchema>(id))
       return "SCHEMA " + quote_identifier(schema->name);
+    if (const auto* routine = catalog_.find_object<RoutineSchema>(id))
+      return routines_.format_signature(*routine);
     return (catalog_.find_object<SequenceSchema>(id) != nullptr ? "SEQUENCE " : "TABLE ") +
            format_object_name(id);
   }
@@ -159,9 +147,9 @@ class ScriptBuilder {
     using Scope = OptionOwner::Scope;
     for (const Scope scope : {Scope::kSettings, Scope::kDatabaseSettings}) {
       for (const ObjectOption* option : catalog_.list_options({role_id, scope})) {
-        add_step(fmt::format("ALTER ROLE {}{} SET {} = {}", role,
+        add_step(fmt::format("ALTER ROLE {}{} {}", role,
                              scope == Scope::kSettings ? "" : " IN DATABASE current_database",
-                             format_setting_name(option->name), format_setting_value(*option)));
+                             format_set_clause(option->name, option->value)));
       }
     }
   }
@@ -299,6 +287,9 @@ class ScriptBuilder {
                 : add_column(*table, table->columns[column_count - 1]));
       } else if (const auto* view = catalog_.find_object<ViewSchema>(id)) {
         add_step(format_view(*view));
+      } else if (const auto* routine = catalog_.find_object<RoutineSchema>(id)) {
+        // The body can name objects that do not exist yet.
+        add_step("SET LOCAL check_function_bodies = off; " + routines_.format_routine(*routine));
       } else {
         add_step(format_index(order_.get_index(id)), step_table);
       }
@@ -392,6 +383,30 @@ class ScriptBuilder {
       TRY(add_definitions({view->id}));
     }
     return {};
+  }
+
+  Result<void> add_routines() {
+    for (const RoutineSchema* routine : list_schemas<RoutineSchema>(context_)) {
+      TRY(add_definitions({routine->id}));
+      const std::string name = routines_.format_signature(*routine);
+      if (!routine->is_public) add_step(fmt::format("REVOKE EXECUTE ON {} FROM PUBLIC", name));
+      if (!routine->comment.empty())
+        add_step(fmt::format("COMMENT ON {} IS {}", name, quote_literal(routine->comment)));
+    }
+    return {};
+  }
+
+  // These follow the rows, which must not fire them.
+  void add_triggers() {
+    for (const TableSchema* table : tables_) {
+      for (const TriggerSchema& trigger : table->triggers) {
+        const std::string name = quote_identifier(trigger.name);
+        add_step(routines_.format_trigger(*table, trigger));
+        if (!trigger.is_enabled) add_step(format_alteration(*table, "DISABLE TRIGGER " + name));
+        add_comment("TRIGGER", fmt::format("{} ON {}", name, format_object_name(table->id)),
+                    trigger.comment);
+      }
+    }
   }
 
   [[nodiscard]] std::string format_view(const ViewSchema& view) const {
@@ -497,6 +512,7 @@ class ScriptBuilder {
   const Catalog& catalog_;
   const std::vector<const TableSchema*> tables_;
   RestoreOrder order_{catalog_};
+  const RoutineFormatter routines_{context_, /*is_qualified=*/true};
   std::map<ObjectId, ConstraintEntry> constraints_;
   std::set<ObjectId> identity_sequence_ids_;
   // The statements that add_domain_constraints leaves to later stages.

@@ -23,6 +23,14 @@ Result<Value> get_user_name(SessionContext& context, Arguments /*arguments*/) {
   return make_text(context.user_name);
 }
 
+Result<Value> get_session_user_name(SessionContext& context, Arguments /*arguments*/) {
+  return make_text(context.session_user_name);
+}
+
+Result<Value> get_trigger_depth(SessionContext& context, Arguments /*arguments*/) {
+  return Value::from_integer(context.trigger_depth);
+}
+
 Result<Value> get_database_name(SessionContext& context, Arguments /*arguments*/) {
   return make_text(context.database_name);
 }
@@ -231,7 +239,8 @@ void add_session_objects(SystemObjects& objects) {
   for (const SystemFunction& function : {
            make_function("version", {}, kText, make_constant(version)),
            make_function("current_user", {}, kName, get_user_name),
-           make_function("session_user", {}, kName, get_user_name),
+           make_function("session_user", {}, kName, get_session_user_name),
+           make_function("pg_trigger_depth", {}, kInt4, get_trigger_depth),
            make_function("current_database", {}, kName, get_database_name),
            make_function("current_schema", {}, kName, get_current_schema),
            make_function("current_schemas", {kBool}, *find_array_type(kName), get_search_path),

@@ -122,33 +122,44 @@ void Catalog::mark_committed(std::uint64_t change_count, std::vector<SchemaPropo
 
 void Catalog::update_lookup_maps(const CatalogObject& object, bool is_insertion) {
   update_map(objects_by_kind_[object.index()], get_object_id(object), &object, is_insertion);
-  std::visit(Overloaded{[&](const RoleSchema& role) {
-                          update_map(roles_by_name_, role.name, &role, is_insertion);
-                        },
-                        [&](const TypeSchema& schema) {
-                          update_map(types_by_name_, {get_namespace_id_of(schema.id), schema.name},
-                                     &schema, is_insertion);
-                          update_map(types_by_id_, schema.type, &schema, is_insertion);
-                        },
-                        [&](const NamespaceSchema& schema) {
-                          update_map(namespace_ids_by_name_, schema.name, schema.id, is_insertion);
-                        },
-                        [](const ExtensionSchema& /*extension*/) {},
-                        [&](const ObjectOption& option) {
-                          update_list(options_by_owner_, option.owner, &option, is_insertion);
-                        },
-                        [&](const auto& schema) {
-                          update_map(relations_by_name_,
-                                     {get_namespace_id_of(schema.id), schema.name}, &schema,
-                                     is_insertion);
-                        }},
-             object);
+  std::visit(
+      Overloaded{[&](const RoleSchema& role) {
+                   update_map(roles_by_name_, role.name, &role, is_insertion);
+                 },
+                 [&](const TypeSchema& schema) {
+                   update_map(types_by_name_, {get_namespace_id_of(schema.id), schema.name},
+                              &schema, is_insertion);
+                   update_map(types_by_id_, schema.type, &schema, is_insertion);
+                 },
+                 [&](const NamespaceSchema& schema) {
+                   update_map(namespace_ids_by_name_, schema.name, schema.id, is_insertion);
+                 },
+                 [&](const RoutineSchema& routine) { update_routine_list(routine, is_insertion); },
+                 [](const ExtensionSchema& /*extension*/) {},
+                 [&](const ObjectOption& option) {
+                   update_list(options_by_owner_, option.owner, &option, is_insertion);
+                 },
+                 [&](const auto& schema) {
+                   update_map(relations_by_name_, {get_namespace_id_of(schema.id), schema.name},
+                              &schema, is_insertion);
+                 }},
+      object);
   if (const auto* table = std::get_if<TableSchema>(&object))
     update_table_parts(*table, is_insertion);
   const auto* sequence = std::get_if<SequenceSchema>(&object);
   if (sequence != nullptr && sequence->owner_table_id != 0) {
     update_list(sequences_by_table_id_, sequence->owner_table_id, sequence, is_insertion);
   }
+}
+
+void Catalog::update_routine_list(const RoutineSchema& routine, bool is_insertion) {
+  const ScopedName name{get_namespace_id_of(routine.id), routine.name};
+  update_list(routines_by_name_, name, &routine, is_insertion);
+  // The key must point into a routine that is still in the list.
+  const std::vector<const RoutineSchema*> overloads = routines_by_name_.get_value_or_default(name);
+  if (overloads.empty()) return;
+  routines_by_name_.erase_key(name);
+  routines_by_name_.put_value({name.first, overloads.front()->name}, overloads);
 }
 
 void Catalog::update_table_parts(const TableSchema& table, bool is_insertion) {
@@ -160,6 +171,9 @@ void Catalog::update_table_parts(const TableSchema& table, bool is_insertion) {
   }
   for (const CheckConstraint& check : table.checks) {
     update_map(tables_by_part_id_, check.id, &table, is_insertion);
+  }
+  for (const TriggerSchema& trigger : table.triggers) {
+    update_map(tables_by_part_id_, trigger.id, &table, is_insertion);
   }
   for (const ForeignKey& foreign_key : table.foreign_keys) {
     update_map(tables_by_part_id_, foreign_key.id, &table, is_insertion);
@@ -178,6 +192,7 @@ bool Catalog::shares_dependencies(const Catalog& other,
                                   const CatalogDependencies& dependencies) const {
   if (dependencies.includes_all_objects) return objects_.is_same_version(other.objects_);
   return roles_by_name_.is_same_version(other.roles_by_name_) &&
+         routines_by_name_.is_same_version(other.routines_by_name_) &&
          types_by_name_.is_same_version(other.types_by_name_) &&
          options_by_owner_.is_same_version(other.options_by_owner_) &&
          std::ranges::all_of(dependencies.object_ids, [&](ObjectId id) {
@@ -285,6 +300,22 @@ Result<Relation> Catalog::resolve_relation(std::string_view namespace_name, std:
   }
   return make_error(ErrorCode::kUndefinedTable, R"(relation "{}{}{}" does not exist)",
                     namespace_name, namespace_name.empty() ? "" : ".", name);
+}
+
+std::vector<const RoutineSchema*> Catalog::list_routines(
+    std::string_view namespace_name, std::string_view name,
+    std::span<const ObjectId> search_path) const {
+  std::vector<const RoutineSchema*> routines;
+  for (const ObjectId namespace_id : list_searched_namespaces(namespace_name, search_path)) {
+    for (const RoutineSchema* routine :
+         get_list(routines_by_name_, ScopedName{namespace_id, name})) {
+      if (std::ranges::count(routines, routine->list_input_types(),
+                             &RoutineSchema::list_input_types) == 0) {
+        routines.push_back(routine);
+      }
+    }
+  }
+  return routines;
 }
 
 const RoleSchema* Catalog::find_role(std::string_view name) const {

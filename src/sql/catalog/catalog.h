@@ -18,13 +18,14 @@
 #include "sql/catalog/namespace.h"
 #include "sql/catalog/object_option.h"
 #include "sql/catalog/role.h"
+#include "sql/catalog/routine.h"
 #include "sql/catalog/schema.h"
 #include "sql/catalog/system_objects.h"
 
 namespace quorate {
 
 using CatalogObject = std::variant<TableSchema, ViewSchema, SequenceSchema, RoleSchema, TypeSchema,
-                                   ObjectOption, NamespaceSchema, ExtensionSchema>;
+                                   ObjectOption, NamespaceSchema, ExtensionSchema, RoutineSchema>;
 
 [[nodiscard]] ObjectId get_object_id(const CatalogObject& object);
 [[nodiscard]] std::string_view get_object_name(const CatalogObject& object);
@@ -136,6 +137,12 @@ class Catalog {
                                                   std::string_view name,
                                                   std::span<const ObjectId> search_path) const;
 
+  // Returns the routines called name, in the order of their namespaces. Omits one whose input types
+  // are those of a routine in an earlier namespace.
+  [[nodiscard]] std::vector<const RoutineSchema*> list_routines(
+      std::string_view namespace_name, std::string_view name,
+      std::span<const ObjectId> search_path = kStoredSearchPath) const;
+
   // Returns nullptr if there is no such role.
   [[nodiscard]] const RoleSchema* find_role(std::string_view name) const;
 
@@ -179,7 +186,7 @@ class Catalog {
     return schemas;
   }
 
-  // Returns the table that has the index or constraint part_id, or nullptr.
+  // Returns the table that has the index, constraint or trigger part_id, or nullptr.
   [[nodiscard]] const TableSchema* find_owning_table(ObjectId part_id) const;
 
   // Returns the sequences that columns of table_id own, in creation order.
@@ -207,9 +214,10 @@ class Catalog {
   // A namespace id and a name.
   using ScopedName = std::pair<ObjectId, std::string_view>;
 
-  // Both update every map but objects_.
+  // These update every map but objects_.
   void update_lookup_maps(const CatalogObject& object, bool is_insertion);
   void update_table_parts(const TableSchema& table, bool is_insertion);
+  void update_routine_list(const RoutineSchema& routine, bool is_insertion);
 
   void record_listing() const {
     if (dependencies_ != nullptr) dependencies_->includes_all_objects = true;
@@ -227,6 +235,7 @@ class Catalog {
   PersistentMap<std::string_view, const RoleSchema*> roles_by_name_;
   PersistentMap<std::string_view, ObjectId> namespace_ids_by_name_;
   PersistentMap<ScopedName, const TypeSchema*> types_by_name_;
+  PersistentMap<ScopedName, std::vector<const RoutineSchema*>> routines_by_name_;
   PersistentMap<TypeId, const TypeSchema*> types_by_id_;
   PersistentMap<ObjectId, const TableSchema*> tables_by_part_id_;
   PersistentMap<ObjectId, std::vector<const SequenceSchema*>> sequences_by_table_id_;

@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "types/type.h"
+
 namespace quorate {
 
 // What a name means that is both a variable and a column.
@@ -11,7 +13,8 @@ enum class NameConflictPolicy : std::uint8_t { kError, kUseVariable, kUseColumn 
 
 // A name by which a nested statement refers to a variable of its caller.
 struct NamedParameter {
-  // A kRecord has one parameter for each field.
+  // A kRecord has one parameter for each field. With a row_type, a further one says that it is
+  // NULL.
   enum class Kind : std::uint8_t { kValue, kRecord, kUnassignedRecord };
 
   // Empty for an unqualified name.
@@ -23,12 +26,18 @@ struct NamedParameter {
   std::vector<std::string> field_names;
   // Also true for a kValue of a composite type.
   bool has_fields = false;
+  // The composite type of a kRecord, if it has one.
+  TypeId row_type = TypeId::kRecord;
 };
 
 struct NamedParameters {
   // An entry hides the later ones with its name.
   std::vector<NamedParameter> entries;
   NameConflictPolicy conflict_policy = NameConflictPolicy::kError;
+  // The statement can name only this many parameters by number: the arguments of its routine.
+  int argument_count = 0;
+  // The number of TG_ARGV, whose subscripts start at 0, or else 0.
+  int trigger_arguments_number = 0;
 };
 
 }  // namespace quorate

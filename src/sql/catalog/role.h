@@ -19,7 +19,15 @@ inline constexpr ObjectId kSuperuserId = 10;
 // The role whose privileges every other role has. It is stored from its first grant on.
 inline constexpr std::string_view kPublicRoleName = "public";
 
-enum class Privilege : std::uint8_t { kInsert, kSelect, kUpdate, kDelete, kTruncate, kUsage };
+enum class Privilege : std::uint8_t {
+  kInsert,
+  kSelect,
+  kUpdate,
+  kDelete,
+  kTruncate,
+  kUsage,
+  kExecute
+};
 
 struct Grant {
   ObjectId relation_id = 0;

@@ -1,6 +1,7 @@
 #include "sql/catalog/schema.h"
 
 #include <algorithm>
+#include <array>
 
 namespace quorate {
 
@@ -33,6 +34,21 @@ bool TableSchema::is_sharded_by_default(const IndexSchema& index) const {
   if (index.kind != IndexKind::kNonUnique) return false;
   const TypeId type = get_key_column(index.columns.front()).type.id;
   return type == TypeId::kTimestamp || type == TypeId::kTimestampTz || type == TypeId::kDate;
+}
+
+std::string_view get_event_name(TriggerEvent event) {
+  constexpr std::array<std::string_view, 4> kNames = {"INSERT", "DELETE", "UPDATE", "TRUNCATE"};
+  return kNames.at(static_cast<std::size_t>(event));
+}
+
+bool TriggerSchema::has_event(TriggerEvent event) const {
+  return std::ranges::count(events, event) > 0;
+}
+
+bool TableSchema::has_before_trigger(TriggerEvent event) const {
+  return std::ranges::any_of(triggers, [&](const TriggerSchema& trigger) {
+    return trigger.is_enabled && trigger.is_before && trigger.has_event(event);
+  });
 }
 
 }  // namespace quorate

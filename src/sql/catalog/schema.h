@@ -152,6 +152,32 @@ struct ForeignKey {
   }
 };
 
+enum class TriggerEvent : std::uint8_t { kInsert, kDelete, kUpdate, kTruncate };
+
+// Returns the keyword, such as "INSERT".
+[[nodiscard]] std::string_view get_event_name(TriggerEvent event);
+
+struct TriggerSchema {
+  ObjectId id = 0;
+  std::string name;
+  ObjectId routine_id = 0;
+  bool is_before = false;
+  bool is_for_each_row = false;
+  // Sorted.
+  std::vector<TriggerEvent> events;
+  // The ColumnSchema::id of each column of UPDATE OF.
+  std::vector<std::uint16_t> column_ids;
+  // The WHEN clause, over the tables "old" and "new", or empty.
+  std::string condition_sql;
+  std::vector<std::string> arguments;
+  bool is_constraint = false;
+  ConstraintTiming timing = ConstraintTiming::kNotDeferrable;
+  bool is_enabled = true;
+  std::string comment;
+
+  [[nodiscard]] bool has_event(TriggerEvent event) const;
+};
+
 struct TableSchema {
   ObjectId id = 0;
   std::string name;
@@ -166,6 +192,8 @@ struct TableSchema {
   TreeId overflow_tree = TreeId::kNone;
   std::uint16_t next_column_id = 0;
   std::string comment;
+  // Sorted by name, which is the order of firing.
+  std::vector<TriggerSchema> triggers;
 
   [[nodiscard]] const IndexSchema& get_clustered_index() const { return indexes.front(); }
   [[nodiscard]] const ColumnSchema& get_key_column(const IndexColumn& column) const {
@@ -173,6 +201,8 @@ struct TableSchema {
   }
   [[nodiscard]] std::optional<std::uint16_t> find_column(std::string_view column_name) const;
   [[nodiscard]] const IndexSchema* find_index(ObjectId index_id) const;
+  // Returns whether an enabled BEFORE trigger has event.
+  [[nodiscard]] bool has_before_trigger(TriggerEvent event) const;
   // The value of index.is_sharded if its definition has no shard_by_writer option.
   [[nodiscard]] bool is_sharded_by_default(const IndexSchema& index) const;
 };

@@ -80,6 +80,17 @@ class StatementContext {
   // Returns the mode in which to search a table for rows to lock with SKIP LOCKED.
   [[nodiscard]] virtual ReadMode get_skipping_read_mode() const { return ReadMode::kSnapshot; }
 
+  // Runs a routine. One that returns a set appends its values to rows, which has one column.
+  virtual Result<Value> call_routine(const RoutineCall& call, std::span<const Value> /*arguments*/,
+                                     RowStore* /*rows*/) {
+    return make_error(ErrorCode::kFeatureNotSupported, "routine {} needs a session", call.id);
+  }
+  // Runs a trigger function, and returns its row in the form of TriggerCall::new_row.
+  virtual Result<Value> call_trigger(const TriggerCall& call) {
+    return make_error(ErrorCode::kFeatureNotSupported, "trigger {} needs a session",
+                      call.trigger->name);
+  }
+
   // Returns the namespaces of the setting search_path that exist and that the role may use.
   [[nodiscard]] virtual SearchPath get_session_search_path() const { return {kPublicNamespaceId}; }
 
@@ -122,6 +133,9 @@ class StatementContext {
   StatementFrame* statement = &outermost_statement;
   // Those of that statement. Filled by TableWriter, and drained at its end.
   ForeignKeyEvents foreign_key_events;
+  // That of the innermost running plan that has one. Each change is recorded in it and in those
+  // that enclose it.
+  StatementSnapshot* active_snapshot = nullptr;
   bool has_sequence_values = false;
   // See StoredSqlScope.
   bool is_binding_stored_sql = false;

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -9,6 +10,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "sql/catalog/routine.h"
 #include "sql/catalog/schema.h"
 #include "types/value.h"
 
@@ -41,9 +43,9 @@ struct SystemFunction {
   bool is_volatile = false;
   // A statement that calls it counts as writing: it is never streamed from a read-only snapshot.
   bool is_writing = false;
-  // It can change or lock rows in the caller's transaction. Requires is_writing.
-  bool is_modifying = false;
   std::function<Result<Value>(StatementContext&, std::span<const Value>)> evaluate;
+  // Set instead of evaluate for a routine of the catalog.
+  std::optional<RoutineCall> routine{};
 };
 
 // The built-in tables and functions of a database. Filled before the first statement.

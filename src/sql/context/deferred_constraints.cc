@@ -15,7 +15,10 @@ Result<std::vector<std::pair<const TableSchema*, ObjectId>>> resolve_constraints
   for (const ObjectId namespace_id :
        catalog.list_searched_namespaces(name.schema, context.get_search_path())) {
     for (const TableSchema* table : catalog.list_objects<TableSchema>()) {
-      const std::optional<ObjectId> id = find_constraint(*table, name.name);
+      std::optional<ObjectId> id = find_constraint(*table, name.name);
+      for (const TriggerSchema& trigger : table->triggers) {
+        if (trigger.is_constraint && trigger.name == name.name) id = trigger.id;
+      }
       if (id && catalog.get_namespace_id_of(table->id) == namespace_id)
         constraints.emplace_back(table, *id);
     }
@@ -26,12 +29,12 @@ Result<std::vector<std::pair<const TableSchema*, ObjectId>>> resolve_constraints
 
 }  // namespace
 
-bool ConstraintModes::is_deferred(const ForeignKey& foreign_key) const {
-  if (foreign_key.timing == ConstraintTiming::kNotDeferrable) return false;
-  if (const auto entry = is_deferred_.find(foreign_key.id); entry != is_deferred_.end()) {
+bool ConstraintModes::is_deferred(ObjectId id, ConstraintTiming timing) const {
+  if (timing == ConstraintTiming::kNotDeferrable) return false;
+  if (const auto entry = is_deferred_.find(id); entry != is_deferred_.end()) {
     return entry->second;
   }
-  return are_all_deferred_.value_or(foreign_key.timing == ConstraintTiming::kInitiallyDeferred);
+  return are_all_deferred_.value_or(timing == ConstraintTiming::kInitiallyDeferred);
 }
 
 Result<void> ConstraintModes::set_modes(const StatementContext& context,
@@ -42,9 +45,11 @@ Result<void> ConstraintModes::set_modes(const StatementContext& context,
   }
   for (const ast::QualifiedName& name : statement.names) {
     for (const auto& [table, id] : TRY(resolve_constraints(context, name))) {
-      const auto key = std::ranges::find(table->foreign_keys, id, &ForeignKey::id);
-      if (statement.is_deferred &&
-          (key == table->foreign_keys.end() || key->timing == ConstraintTiming::kNotDeferrable)) {
+      const auto is_deferrable = [target_id = id](const auto& constraint) {
+        return constraint.id == target_id && constraint.timing != ConstraintTiming::kNotDeferrable;
+      };
+      if (statement.is_deferred && std::ranges::none_of(table->foreign_keys, is_deferrable) &&
+          std::ranges::none_of(table->triggers, is_deferrable)) {
         return make_error(ErrorCode::kWrongObjectType, R"(constraint "{}" is not deferrable)",
                           name.name);
       }

@@ -13,7 +13,9 @@
 namespace quorate {
 
 // Deeper nesting fails with kStatementTooComplex, as does nesting that uses too much stack.
-inline constexpr int kMaxStatementDepth = 200;
+inline constexpr int kMaxStatementDepth = 1000;
+
+class PreparedStatement;
 
 struct NestedStatement {
   // Keeps its plan between executions.
@@ -30,6 +32,10 @@ struct NestedResult {
   std::uint64_t row_count = 0;
   // See ParsedStatement::is_query.
   bool is_query = false;
+  // Keeping it spares the next execution its preparation.
+  std::shared_ptr<PreparedStatement> prepared;
+  // Null unless is_query.
+  std::shared_ptr<CachedPlan> plan;
 };
 
 // Runs statements in the middle of another one, such as those of a function.
@@ -51,6 +57,16 @@ class NestedExecutor {
   // failures of the cluster are returned as failures.
   virtual Result<std::optional<Error>> run_subtransaction(
       absl::FunctionRef<Result<void>()> body) = 0;
+
+  // Runs the body of a routine in a StatementFrame of its own. Unless is_volatile, its statements
+  // only read, at the snapshot of the caller.
+  virtual Result<Value> run_routine_body(bool is_volatile,
+                                         absl::FunctionRef<Result<Value>()> body) = 0;
+
+  // See StatementContext.
+  virtual Result<Value> call_routine(const RoutineCall& call, std::span<const Value> arguments,
+                                     RowStore* rows) = 0;
+  virtual Result<Value> call_trigger(const TriggerCall& call) = 0;
 
   // Lets other connections run, and fails after a cancellation. Call in each iteration of a loop.
   virtual Result<void> check_for_interrupt() = 0;

@@ -57,8 +57,9 @@ bool have_same_dependencies(const Catalog& old_catalog, const Catalog& new_catal
     const ObjectId id = pending_ids.back();
     pending_ids.pop_back();
     if (!visited_ids.insert(id).second) continue;
-    // A system table can show any change.
-    if (id < kFirstUserObjectId ||
+    // A system table can show any change, and a trigger can depend on any.
+    const auto* table = old_catalog.find_object<TableSchema>(id);
+    if (id < kFirstUserObjectId || (table != nullptr && !table->triggers.empty()) ||
         encode_object(old_catalog, id) != encode_object(new_catalog, id)) {
       return false;
     }

@@ -28,6 +28,8 @@ std::shared_ptr<ResultDigest> ReplayLog::record_query(
     return nullptr;
   }
   std::ranges::transform(plan.accesses, std::back_inserter(relation_ids_), &RelationAccess::id);
+  // A routine can use any object, as a system table does.
+  if (plan.calls_volatile_routine || plan.calls_stable_routine) relation_ids_.push_back(0);
   entries_.push_back({.statement = statement,
                       .parameters = {parameters.begin(), parameters.end()},
                       .settings = context.settings.get_snapshot(),

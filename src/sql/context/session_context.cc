@@ -1,6 +1,7 @@
 #include "sql/context/session_context.h"
 
 #include "sql/catalog/database_locale.h"
+#include "sql/context/nested_executor.h"
 #include "sql/context/parallel_tasks.h"
 #include "sql/plan/privileges.h"
 
@@ -34,7 +35,8 @@ SessionContext::SessionContext(SharedState& shared_state, ResultSink& result_sin
       process_id(options.process_id),
       runner(shared.transaction_manager.create_runner()),
       independent_runner(runner->create_nested_runner()),
-      close_connection(options.close_connection) {
+      close_connection(options.close_connection),
+      session_user_name(options.user_name) {
   user_name = options.user_name;
   role_id = options.role_id;
   superuser_name = options.superuser_name;
@@ -116,6 +118,15 @@ ReadMode SessionContext::get_skipping_read_mode() const {
                               kMaxUntrackedPollMicroseconds;
   return is_one_shot() || is_polling || settings.is_serializable() ? ReadMode::kSnapshot
                                                                    : ReadMode::kSkipping;
+}
+
+Result<Value> SessionContext::call_routine(const RoutineCall& call,
+                                           std::span<const Value> arguments, RowStore* rows) {
+  return nested->call_routine(call, arguments, rows);
+}
+
+Result<Value> SessionContext::call_trigger(const TriggerCall& call) {
+  return nested->call_trigger(call);
 }
 
 SessionLocks& SessionContext::get_locks() {

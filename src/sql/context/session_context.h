@@ -29,6 +29,10 @@ namespace quorate {
 
 using PreparedStatementMap = absl::flat_hash_map<std::string, std::shared_ptr<PreparedStatement>>;
 
+namespace plpgsql {
+class RoutineCache;
+}
+
 // What the sessions on one thread of a writer share.
 struct SharedState {
   EventLoop& loop;
@@ -39,6 +43,8 @@ struct SharedState {
   CatalogCache catalogs{system_objects};
   StatementCache statements{};
   QueryTemplateCache query_templates{};
+  // Null until the first call of a routine.
+  std::shared_ptr<plpgsql::RoutineCache> routines{};
   SqlMetricsRecorder metrics{};
   ClockStepDelay clock_step_delay{};
   OutcomeLog& outcomes = writer.outcomes;
@@ -90,6 +96,9 @@ class SessionContext final : public StatementContext {
   void report_progress(const ScanProgress& progress) override;
   Result<RowLockOutcome> try_lock_row(const TableSchema& table, std::string_view row_key,
                                       ReadMode mode) override;
+  Result<Value> call_routine(const RoutineCall& call, std::span<const Value> arguments,
+                             RowStore* rows) override;
+  Result<Value> call_trigger(const TriggerCall& call) override;
   [[nodiscard]] ReadMode get_skipping_read_mode() const override;
 
   // Returns nullptr if the session holds no lock, and its transaction has not called get_locks.
@@ -104,6 +113,11 @@ class SessionContext final : public StatementContext {
   // Returns whether the current execution can be discarded and repeated.
   [[nodiscard]] bool is_one_shot() const {
     return transaction_state.execution.kind != ExecutionKind::kInteractive;
+  }
+
+  // Returns whether a query that starts now must be recorded, because no recorded one repeats it.
+  [[nodiscard]] bool needs_replay_entry() const {
+    return transaction_state.replay_log.is_recording() && !statement->is_running_plan;
   }
 
   // Returns the owner of catalog.
@@ -148,6 +162,10 @@ class SessionContext final : public StatementContext {
   const std::function<void(const Error&)> close_connection;
   std::function<std::vector<CursorDescription>()> list_cursors;
   NestedExecutor* nested = nullptr;
+  // Unlike user_name, unaffected by SECURITY DEFINER.
+  const std::string session_user_name;
+  // The number of running triggers.
+  int trigger_depth = 0;
 
  private:
   [[nodiscard]] SearchPath resolve_search_path() const;

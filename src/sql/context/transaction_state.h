@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "sql/catalog/trigger_queue.h"
 #include "sql/context/deferred_checks.h"
 #include "sql/context/deferred_constraints.h"
 #include "sql/context/outcome_log.h"
@@ -38,6 +39,8 @@ struct ExecutionState {
   std::optional<VersionedCatalog> newest_catalog;
   // Kept even once checked, so that a savepoint needs only a count.
   DeferredChecks deferred_checks;
+  // Null until a constraint trigger is deferred.
+  std::unique_ptr<TriggerQueue> deferred_triggers;
   std::vector<PostCommitTask> post_commit_tasks;
   // See DdlResult. Those of statements that were rolled back are harmless.
   std::vector<ObjectId> unlocked_table_ids;

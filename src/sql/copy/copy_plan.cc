@@ -9,6 +9,7 @@
 #include "sql/executor/execution.h"
 #include "sql/plan/privileges.h"
 #include "sql/planner/planner.h"
+#include "sql/table/table_triggers.h"
 
 namespace quorate {
 namespace {
@@ -130,6 +131,9 @@ Result<std::uint64_t> execute_copy_from(const CopyPlan& plan, StatementContext& 
   input_context.accepts_end_timestamp = !input_context.limits_json_depth;
   input_context.rejects_ambiguous_dates = true;
   CopyDecoder decoder = TRY(CopyDecoder::create(input, plan.options, plan.layout, input_context));
+  // The statement-level triggers fire even without a row.
+  TRY(TableTriggers(*plan.query->changed_tables.front(), TriggerEvent::kInsert)
+          .begin_statement(context));
   Execution insert(plan.query);
   std::vector<Value> row(plan.layout.column_types.size());
   std::uint64_t row_count = 0;

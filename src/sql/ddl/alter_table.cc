@@ -13,6 +13,7 @@
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_scan.h"
 #include "sql/ddl/tables.h"
+#include "sql/ddl/triggers.h"
 #include "sql/ddl/views.h"
 #include "types/storage_encoding.h"
 
@@ -127,11 +128,15 @@ class TableAlteration {
 
   Result<void> operator()(const ast::SetColumnType& action) {
     if (&action != type_changes_.front()) return {};
-    TRY(change_column_types(editor_, old_table_, type_changes_));
     std::vector<std::uint16_t> column_indexes;
     for (const ast::SetColumnType* change : type_changes_) {
       column_indexes.push_back(TRY(resolve_column(old_table_, change->column)));
+      if (TRY(list_column_triggers(old_table_, column_indexes.back())).empty()) continue;
+      return make_error(ErrorCode::kFeatureNotSupported,
+                        R"(cannot change the type of column "{}", which a trigger definition uses)",
+                        change->column);
     }
+    TRY(change_column_types(editor_, old_table_, type_changes_));
     return renumber_foreign_keys(editor_, table_.id, column_indexes);
   }
 
@@ -165,12 +170,20 @@ class TableAlteration {
     return {};
   }
 
+  Result<void> operator()(const ast::EnableTriggers& action) {
+    return enable_triggers(editor_, table_, action);
+  }
+
   Result<void> operator()(const ast::RenameColumn& action) {
     const std::uint16_t column_index = TRY(resolve_column(table_, action.old_name));
     TRY(check_column_name(table_, action.new_name));
     table_.columns[column_index].name = action.new_name;
     for (std::string* sql : list_row_expressions(table_)) {
       *sql = TRY(rename_column_references(*sql, action.old_name, action.new_name));
+    }
+    for (TriggerSchema& trigger : table_.triggers) {
+      std::string& sql = trigger.condition_sql;
+      if (!sql.empty()) sql = TRY(rename_column_references(sql, action.old_name, action.new_name));
     }
     return put_renamed_object(editor_, table_.id, table_);
   }

@@ -11,9 +11,11 @@
 #include "sql/ddl/namespaces.h"
 #include "sql/ddl/reindex.h"
 #include "sql/ddl/role_commands.h"
+#include "sql/ddl/routines.h"
 #include "sql/ddl/scan_plan.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/tables.h"
+#include "sql/ddl/triggers.h"
 #include "sql/ddl/types.h"
 #include "sql/ddl/views.h"
 #include "sql/plan/privileges.h"
@@ -55,6 +57,11 @@ Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, const DdlParam
           [&](const ast::SetNamespaceComment& body) { return set_namespace_comment(editor, body); },
           [&](const ast::CreateExtension& body) { return create_extension(editor, body); },
           [&](const ast::DropExtensions& body) { return drop_extensions(editor, body); },
+          [&](const ast::CreateRoutine& body) { return create_routine(editor, body); },
+          [&](const ast::AlterRoutine& body) { return alter_routine(editor, body); },
+          [&](const ast::DropRoutines& body) { return drop_routines(editor, body); },
+          [&](const ast::CreateTrigger& body) { return create_trigger(editor, body); },
+          [&](const ast::ChangeTrigger& body) { return change_trigger(editor, body); },
           [&](const ast::DefineRole& body) { return define_role(editor, body); },
           [&](const ast::DropRoles& body) { return drop_roles(editor, body); },
           [&](const ast::ChangePrivileges& body) { return change_privileges(editor, body); },

@@ -56,6 +56,8 @@ struct DdlResult {
   std::vector<PostCommitTask> tasks;
   // The tables that must be passed to cover_concurrent_writes before the commit.
   std::vector<ObjectId> unlocked_table_ids;
+  // Set by CREATE FUNCTION and CREATE PROCEDURE, whose caller checks the body.
+  ObjectId routine_id = 0;
 };
 
 // Executes statement in context.transaction. catalog is the owner of context.catalog, which is

@@ -19,6 +19,16 @@ std::optional<ObjectId> find_called_extension(const Catalog& catalog, ast::Expre
   return extension == nullptr ? std::nullopt : std::optional(extension->id);
 }
 
+// Stored SQL has no types, so each overload that has enough parameters counts.
+void add_called_routines(const Catalog& catalog, const ast::Expression& expression,
+                         std::set<ObjectId>& ids) {
+  const auto* call = std::get_if<ast::FunctionCall>(&expression.node);
+  if (call == nullptr || call->name.schema.empty()) return;
+  for (const RoutineSchema* routine : catalog.list_routines(call->name.schema, call->name.name)) {
+    if (routine->accepts_argument_count(expression.operands.size())) ids.insert(routine->id);
+  }
+}
+
 class DependencyCollector {
  public:
   DependencyCollector(const Catalog& catalog, ObjectId owner_id, std::vector<Dependency>& output)
@@ -38,6 +48,19 @@ class DependencyCollector {
       for (const IndexColumn& column : index.columns) {
         if (column.expression) TRY(add_expression(kIndex, index, column.expression->sql));
       }
+    }
+    for (const TriggerSchema& trigger : table.triggers) {
+      output_.push_back({owner_, kTrigger, trigger.id, trigger.name, trigger.routine_id});
+      TRY(add_expression(kTrigger, trigger, trigger.condition_sql));
+    }
+    return {};
+  }
+
+  Result<void> add_parts(const RoutineSchema& routine) {
+    add_type(kWholeObject, routine, routine.result_type);
+    for (const RoutineParameter& parameter : routine.parameters) {
+      add_type(kWholeObject, routine, parameter.type);
+      TRY(add_expression(kWholeObject, routine, parameter.default_sql));
     }
     return {};
   }
@@ -96,6 +119,7 @@ Result<std::vector<ObjectId>> list_named_objects(const Catalog& catalog, std::st
   ast::Expression root = TRY(parse_stored_expression(sql));
   std::set<ObjectId> ids;
   visit_expressions(root, [&](ast::Expression& expression) {
+    add_called_routines(catalog, expression, ids);
     for (const auto find_object :
          {find_named_relation, find_named_type, find_named_namespace, find_called_extension}) {
       if (const std::optional<ObjectId> id = find_object(catalog, expression)) ids.insert(*id);
@@ -108,6 +132,7 @@ Result<std::vector<Dependency>> list_dependencies(const Catalog& catalog) {
   std::vector<Dependency> dependencies;
   TRY(append_dependencies<TableSchema>(catalog, dependencies));
   TRY(append_dependencies<TypeSchema>(catalog, dependencies));
+  TRY(append_dependencies<RoutineSchema>(catalog, dependencies));
   return dependencies;
 }
 

@@ -5,22 +5,23 @@
 
 #include "sql/catalog/catalog.h"
 
-// What the parts of tables and types depend on: the types of their columns, and the relations,
-// types, schemas and extensions that their expressions name. DROP, pg_depend and the order of a
-// restore derive it from the definitions, so it is not stored. A view lists its own in
-// ViewSchema::dependencies, and a foreign key its parent.
+// What the parts of tables, types and routines depend on: the types of their columns, and the
+// relations, types, routines, schemas and extensions that their expressions name. DROP, pg_depend
+// and the order of a restore derive it from the definitions, so it is not stored. A view lists its
+// own in ViewSchema::dependencies, and a foreign key its parent.
 
 namespace quorate {
 
 struct Dependency {
   enum class Part : std::uint8_t {
-    // The base type or the default of a domain.
+    // The base type or the default of a domain, or the signature of a routine.
     kWholeObject,
     kColumn,
     kDefault,
     kGenerationExpression,
     kCheck,
     kIndex,
+    kTrigger,
   };
 
   // The table or type whose part depends on the object referenced_id.

@@ -11,6 +11,7 @@
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_scan.h"
+#include "sql/ddl/triggers.h"
 #include "sql/ddl/views.h"
 
 namespace quorate {
@@ -31,6 +32,10 @@ std::string describe_part(const Dependency& dependency) {
                      dependency.part_name, owner);
 }
 
+std::string describe_routine(const RoutineSchema& routine) {
+  return fmt::format("{} {}", routine.get_kind_name(), routine.name);
+}
+
 // Removes objects together with their dependents.
 class ObjectDropper {
  public:
@@ -47,6 +52,9 @@ class ObjectDropper {
     }
     if (const auto* type = catalog.find_object<TypeSchema>(id))
       return drop_non_relation(id, "type " + type->name);
+    if (const auto* routine = catalog.find_object<RoutineSchema>(id)) {
+      return drop_non_relation(id, describe_routine(*routine));
+    }
     if (const auto* extension = catalog.find_object<ExtensionSchema>(id)) {
       return drop_non_relation(id, "extension " + extension->name);
     }
@@ -87,6 +95,16 @@ class ObjectDropper {
     std::erase_if(table.checks, has_id);
     std::erase_if(table.foreign_keys, has_id);
     TRY(editor_.set_option({table.id}, get_column_order_option_name(constraint.id), {}));
+    return editor_.put_object(std::move(table));
+  }
+
+  // Does nothing if the trigger is already gone.
+  Result<void> drop_trigger(TableSchema table, ObjectId trigger_id, std::string_view description) {
+    const auto trigger = std::ranges::find(table.triggers, trigger_id, &TriggerSchema::id);
+    if (trigger == table.triggers.end()) return {};
+    TRY(check_dependent(table.id, fmt::format("trigger {} on table {}", trigger->name, table.name),
+                        description));
+    table.triggers.erase(trigger);
     return editor_.put_object(std::move(table));
   }
 
@@ -192,6 +210,9 @@ class ObjectDropper {
       const Catalog& catalog = editor_.get_catalog();
       if (const auto* type = catalog.find_object<TypeSchema>(owner_id)) {
         TRY(drop_type_part(*type, dependency, description));
+      } else if (const auto* routine = catalog.find_object<RoutineSchema>(owner_id)) {
+        TRY(check_dependent(owner_id, describe_routine(*routine), description));
+        TRY(drop_object(owner_id));
       } else if (!targets_.contains(owner_id)) {
         TRY(drop_table_part(editor_.get_table(owner_id), dependency, description));
       }
@@ -218,6 +239,8 @@ class ObjectDropper {
   Result<void> drop_table_part(TableSchema table, const Dependency& dependency,
                                std::string_view description) {
     using enum Dependency::Part;
+    if (dependency.part == kTrigger)
+      return drop_trigger(std::move(table), dependency.part_id, description);
     if (dependency.part == kCheck || dependency.part == kIndex) {
       if (find_completion_flag(table, dependency.part_id) == nullptr) return {};
       TRY(check_dependent(table.id, describe_part(dependency), description));
@@ -355,9 +378,12 @@ Result<void> drop_column_dependents(CatalogEditor& editor, ObjectId table_id,
                                     std::uint16_t column_index, bool cascades) {
   ObjectDropper dropper(editor, cascades);
   const TableSchema& table = editor.get_table(table_id);
-  TRY(dropper.drop_views(
-      TRY(list_column_views(editor, table, column_index)),
-      fmt::format("column {} of table {}", table.columns[column_index].name, table.name)));
+  const std::string description =
+      fmt::format("column {} of table {}", table.columns[column_index].name, table.name);
+  TRY(dropper.drop_views(TRY(list_column_views(editor, table, column_index)), description));
+  for (const TriggerSchema* trigger : TRY(list_column_triggers(table, column_index))) {
+    TRY(dropper.drop_trigger(editor.get_table(table_id), trigger->id, description));
+  }
   for (const ObjectId id :
        TRY(list_column_constraints(editor.get_context(), table, column_index))) {
     TRY(dropper.drop_constraint({table_id, id}));
@@ -387,29 +413,46 @@ Result<void> drop_column(CatalogEditor& editor, ObjectId table_id, std::uint16_t
   return {};
 }
 
-Result<void> truncate_tables(CatalogEditor& editor, const ast::Truncate& statement) {
-  const Catalog& catalog = editor.get_catalog();
+Result<std::vector<const TableSchema*>> list_truncated_tables(const StatementContext& context,
+                                                              const ast::Truncate& statement) {
   std::vector<const TableSchema*> tables;
   const auto is_listed = [&](const TableSchema* table) {
     return std::ranges::count(tables, table) > 0;
   };
   for (const ast::QualifiedName& name : statement.tables) {
-    const TableSchema* table = TRY(editor.resolve_table(name));
-    if (!is_listed(table)) tables.push_back(table);
+    const auto* table =
+        get_relation_as<TableSchema>(TRY(context.resolve_visible_relation(name.schema, name.name)));
+    if (table != nullptr && !is_listed(table)) tables.push_back(table);
   }
   // The loop appends to tables.
   for (std::size_t table_index = 0; table_index < tables.size(); ++table_index) {
-    TableSchema table = *tables[table_index];
-    for (const auto& [child, foreign_key] : catalog.get_referencing_keys(table.id)) {
+    const TableSchema& table = *tables[table_index];
+    for (const auto& [child, foreign_key] : context.catalog->get_referencing_keys(table.id)) {
       if (is_listed(child)) continue;
       if (!statement.cascades) {
         return make_error(ErrorCode::kFeatureNotSupported,
                           R"(cannot truncate table "{}" without table "{}", which references it)",
                           table.name, child->name);
       }
-      editor.add_notice(ErrorCode::kSuccessfulCompletion, R"(truncate cascades to table "{}")",
-                        child->name);
       tables.push_back(child);
+    }
+  }
+  return tables;
+}
+
+Result<void> truncate_tables(CatalogEditor& editor, const ast::Truncate& statement) {
+  const Catalog& catalog = editor.get_catalog();
+  std::set<ObjectId> named_ids;
+  for (const ast::QualifiedName& name : statement.tables) {
+    named_ids.insert(TRY(editor.resolve_table(name))->id);
+  }
+  const std::vector<const TableSchema*> tables =
+      TRY(list_truncated_tables(editor.get_context(), statement));
+  for (const TableSchema* old_table : tables) {
+    TableSchema table = *old_table;
+    if (!named_ids.contains(table.id)) {
+      editor.add_notice(ErrorCode::kSuccessfulCompletion, R"(truncate cascades to table "{}")",
+                        table.name);
     }
     for (const SequenceSchema* sequence : catalog.list_owned_sequences(table.id)) {
       if (!statement.restarts_sequences) break;

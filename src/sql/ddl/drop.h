@@ -28,6 +28,9 @@ Result<void> drop_column_dependents(CatalogEditor& editor, ObjectId table_id,
 Result<void> drop_column(CatalogEditor& editor, ObjectId table_id, std::uint16_t column_index,
                          bool cascades);
 
+// Includes those of CASCADE, and omits the relations that are not tables.
+Result<std::vector<const TableSchema*>> list_truncated_tables(const StatementContext& context,
+                                                              const ast::Truncate& statement);
 Result<void> truncate_tables(CatalogEditor& editor, const ast::Truncate& statement);
 
 }  // namespace quorate

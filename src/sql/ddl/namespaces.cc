@@ -9,8 +9,8 @@ namespace {
 Result<void> drop_namespace(CatalogEditor& editor, ObjectId id, bool cascades) {
   const Catalog& catalog = editor.get_catalog();
   const std::vector<ObjectId> member_ids =
-      catalog.list_member_ids<ViewSchema, TableSchema, SequenceSchema, TypeSchema, ExtensionSchema>(
-          id);
+      catalog.list_member_ids<ViewSchema, TableSchema, SequenceSchema, RoutineSchema, TypeSchema,
+                              ExtensionSchema>(id);
   if (!member_ids.empty()) {
     if (!cascades) {
       return make_error(ErrorCode::kDependentObjectsStillExist,

@@ -6,6 +6,7 @@
 
 #include "runtime/crypto.h"
 #include "sql/catalog/object_names.h"
+#include "sql/ddl/routines.h"
 #include "sql/plan/privileges.h"
 
 namespace quorate {
@@ -107,10 +108,47 @@ Result<std::vector<Grant>> list_namespace_grants(const CatalogEditor& editor,
   return grants;
 }
 
+Result<std::vector<Grant>> list_routine_grants(const CatalogEditor& editor,
+                                               const ast::ChangePrivileges& statement) {
+  for (const std::string& name : statement.privilege_names) {
+    if (name != get_privilege_name(Privilege::kExecute)) {
+      return make_error(ErrorCode::kInvalidGrantOperation,
+                        "invalid privilege type {} for a routine", name);
+    }
+  }
+  std::vector<Grant> grants;
+  const Catalog& catalog = editor.get_catalog();
+  for (const std::string& name : statement.namespace_names) {
+    for (const ObjectId id :
+         catalog.list_member_ids<RoutineSchema>(TRY(editor.resolve_user_namespace(name)))) {
+      const bool is_procedure =
+          catalog.find_object<RoutineSchema>(id)->kind == RoutineKind::kProcedure;
+      if (statement.target != (is_procedure ? Target::kFunctions : Target::kProcedures))
+        grants.push_back({id, Privilege::kExecute});
+    }
+  }
+  for (const ast::RoutineName& name : statement.routines) {
+    grants.push_back({TRY(resolve_routine(editor.get_context(), name))->id, Privilege::kExecute});
+  }
+  return grants;
+}
+
+// A new routine is public, so it records this privilege itself.
+Result<void> set_public_access(CatalogEditor& editor, std::span<const Grant> grants,
+                               bool is_public) {
+  for (const Grant grant : grants) {
+    RoutineSchema routine = *editor.get_catalog().find_object<RoutineSchema>(grant.relation_id);
+    routine.is_public = is_public;
+    TRY(editor.put_object(std::move(routine)));
+  }
+  return {};
+}
+
 Result<std::vector<Grant>> list_grants(CatalogEditor& editor,
                                        const ast::ChangePrivileges& statement) {
   using enum Privilege;
   if (statement.target == Target::kNamespaces) return list_namespace_grants(editor, statement);
+  if (statement.target >= Target::kFunctions) return list_routine_grants(editor, statement);
   std::vector<Grant> grants;
   for (const ObjectId id : TRY(resolve_targets(editor, statement))) {
     const bool is_sequence = editor.get_catalog().find_object<SequenceSchema>(id) != nullptr;
@@ -172,6 +210,10 @@ Result<void> change_privileges(CatalogEditor& editor, const ast::ChangePrivilege
     const StatementContext& context = editor.get_context();
     // Grants do not affect the superuser of the cluster file.
     if ((name.empty() ? context.user_name : name) == context.superuser_name) continue;
+    if (name == kPublicRoleName && statement.target >= Target::kFunctions) {
+      TRY(set_public_access(editor, changed_grants, statement.is_grant));
+      continue;
+    }
     RoleSchema role = TRY(resolve_grantee(editor, name));
     std::set<Grant> grants(role.grants.begin(), role.grants.end());
     std::erase_if(grants, [&](Grant grant) {

@@ -73,7 +73,8 @@ class Proposer {
 
   // A concurrent write is ordered before the transaction, which may then discard it. That order is
   // wrong if the transaction has read the table without the write, or if its client already knew
-  // that the name refers to new storage. A read of a private index conflicts with no write.
+  // that the name refers to new storage. A read of a private index conflicts with no write, and a
+  // write that a read has missed would miss a new trigger too.
   Result<void> add_removals(const TableSchema& old_table) {
     const UsedTrees& uses = context_.used_trees;
     const auto [trees, discards_data, reuses_name] =
@@ -85,7 +86,7 @@ class Proposer {
     }
     dropped_trees_.insert(dropped_trees_.end(), trees.begin(), trees.end());
     const bool loses_writes = uses.has_read(old_table)
-                                  ? discards_data || reuses_name
+                                  ? discards_data || reuses_name || changes_triggers(old_table)
                                   : discards_data && reuses_name && is_interactive_;
     if (!loses_writes && !uses.has_read_other_index(old_table)) return {};
     return exclude_concurrent_writes(old_table);
@@ -218,6 +219,11 @@ class Proposer {
 
   [[nodiscard]] bool has_written(const TableSchema& table) const {
     return context_.used_trees.has_written(table);
+  }
+
+  [[nodiscard]] bool changes_triggers(const TableSchema& old_table) const {
+    const auto* table = catalog_->find_object<TableSchema>(old_table.id);
+    return table != nullptr && encode(table->triggers) != encode(old_table.triggers);
   }
 
   Result<bool> has_read_counter(const TableSchema& old_table) const {

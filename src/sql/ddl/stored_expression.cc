@@ -88,22 +88,37 @@ Result<void> freeze_literals(StatementContext& context, ast::Expression& express
   return {};
 }
 
-// Fails unless expression is valid in clause; see RowExpression::create.
-Result<std::string> format_stored_expression(ast::Expression expression, StatementContext& context,
-                                             const TableSchema* table, Type type,
-                                             std::string_view clause) {
-  BindingTrace trace;
-  TRY(bind_row_expression(expression, context, table, type, clause, &trace));
+// Makes the names and literals of expression independent of the session. Only the name of a routine
+// keeps the qualifier public, which distinguishes it from a built-in function.
+Result<void> freeze_names(StatementContext& context, ast::Expression& expression,
+                          BindingTrace& trace) {
   visit_expressions(expression, [&](ast::Expression& node) {
     if (auto* call = std::get_if<ast::FunctionCall>(&node.node)) {
-      call->name.schema = get_stored_qualifier(trace.namespace_names[call->name.position]);
+      const std::string& schema = trace.namespace_names[call->name.position];
+      call->name.schema = trace.routine_positions.contains(call->name.position)
+                              ? schema
+                              : get_stored_qualifier(schema);
     }
     auto* cast = std::get_if<ast::Cast>(&node.node);
     if (cast != nullptr && !is_built_in_type_name(cast->type.name)) {
       cast->type.schema = get_stored_qualifier(trace.namespace_names[cast->type.position]);
     }
   });
-  TRY(freeze_literals(context, expression, trace));
+  return freeze_literals(context, expression, trace);
+}
+
+// Fails unless expression is valid in clause; see RowExpression::create.
+Result<std::string> format_stored_expression(ast::Expression expression, StatementContext& context,
+                                             const TableSchema* table, Type type,
+                                             std::string_view clause) {
+  BindingTrace trace;
+  TRY(bind_row_expression(expression, context, table, type, clause, &trace));
+  // Replacing the routine would invalidate the stored values.
+  if (!trace.routine_positions.empty() && (clause == kIndexClause || clause == kGenerationClause)) {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      "user-defined functions in {} are not supported", clause);
+  }
+  TRY(freeze_names(context, expression, trace));
   std::string sql = TRY(format_expression(expression));
   // The added casts count against the nesting limit at each later use.
   TRY(parse_expression(sql));
@@ -265,6 +280,17 @@ std::vector<std::string*> list_stored_expressions(TableSchema& table) {
   for (ColumnSchema& column : table.columns) {
     if (!column.default_sql.empty()) expressions.push_back(&column.default_sql);
   }
+  for (TriggerSchema& trigger : table.triggers) {
+    if (!trigger.condition_sql.empty()) expressions.push_back(&trigger.condition_sql);
+  }
+  return expressions;
+}
+
+std::vector<std::string*> list_stored_expressions(RoutineSchema& routine) {
+  std::vector<std::string*> expressions;
+  for (RoutineParameter& parameter : routine.parameters) {
+    if (!parameter.default_sql.empty()) expressions.push_back(&parameter.default_sql);
+  }
   return expressions;
 }
 
@@ -287,7 +313,7 @@ Result<void> rewrite_objects(CatalogEditor& editor,
       ast::Expression root = TRY(parse_stored_expression(*sql));
       bool is_rewritten = false;
       visit_expressions(root, [&](ast::Expression& node) { is_rewritten |= rewrite_node(node); });
-      if (is_rewritten) *sql = TRY(format_expression(root));
+      if (is_rewritten) *sql = TRY(format_qualified_expression(root));
       is_changed |= is_rewritten;
     }
     if (is_changed) TRY(editor.put_object(std::move(schema)));
@@ -429,6 +455,8 @@ Result<void> analyze_index_expressions(StatementContext& context, const TableSch
 Result<void> define_generation(StatementContext& context, TableSchema& table,
                                std::size_t column_index, ast::Expression expression) {
   ColumnSchema& column = table.columns[column_index];
+  TRY(format_stored_expression(expression, context, &table, column.type.get_base_type(),
+                               kGenerationClause));
   if (contains_expression(TRY(bind_row_expression(expression, context, &table,
                                                   column.type.get_base_type(), kGenerationClause)),
                           is_mutable_node)) {
@@ -486,6 +514,7 @@ std::vector<std::string*> list_row_expressions(TableSchema& table) {
 Result<void> rewrite_stored_expressions(CatalogEditor& editor,
                                         absl::FunctionRef<bool(ast::Expression&)> rewrite_node) {
   TRY(rewrite_objects<TableSchema>(editor, rewrite_node));
+  TRY(rewrite_objects<RoutineSchema>(editor, rewrite_node));
   return rewrite_objects<TypeSchema>(editor, rewrite_node);
 }
 
@@ -549,7 +578,15 @@ Result<std::string> rename_column_references(std::string_view sql, std::string_v
     auto* reference = std::get_if<ast::ColumnReference>(&expression.node);
     if (reference != nullptr && reference->column == old_name) reference->column = new_name;
   });
-  return format_expression(root);
+  return format_qualified_expression(root);
+}
+
+Result<std::string> format_trigger_condition(StatementContext& context, const TableSchema& table,
+                                             ast::Expression condition) {
+  BindingTrace trace;
+  TRY(bind_trigger_condition(condition, context, table, &trace));
+  TRY(freeze_names(context, condition, trace));
+  return format_qualified_expression(condition);
 }
 
 }  // namespace quorate

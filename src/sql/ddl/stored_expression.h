@@ -46,6 +46,9 @@ Result<std::string> format_check(StatementContext& context, const TableSchema& t
 Result<std::string> format_default(StatementContext& context, Type type,
                                    ast::Expression expression);
 
+Result<std::string> format_trigger_condition(StatementContext& context, const TableSchema& table,
+                                             ast::Expression condition);
+
 // type is boolean for a predicate, and unknown for a key.
 Result<std::string> format_index_expression(StatementContext& context, const TableSchema& table,
                                             Type type, ast::Expression expression);

@@ -188,7 +188,7 @@ struct ValueEvaluator {
     return result;
   }
 
-  Result<Value> operator()(plan::SystemCall call) const {
+  Result<Value> operator()(const plan::SystemCall& call) const {
     Arguments arguments;
     TRY(evaluate_row(frame, expression.operands, arguments));
     if (call.function->is_strict && has_null(arguments)) return Value();
@@ -197,6 +197,9 @@ struct ValueEvaluator {
                         "fetching a row that calls {} is not supported after a write or savepoint "
                         "has buffered its cursor",
                         call.function->name);
+    }
+    if (const std::optional<RoutineCall>& routine = call.function->routine) {
+      return frame.context->call_routine(*routine, arguments, /*rows=*/nullptr);
     }
     return call.function->evaluate(*frame.context, arguments);
   }

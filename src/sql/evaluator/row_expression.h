@@ -16,6 +16,8 @@ namespace quorate {
 // subquery, aggregate or parameter. Immutable, and valid for as long as the database.
 class RowExpression {
  public:
+  explicit RowExpression(plan::Expression expression) : expression_(std::move(expression)) {}
+
   // The expression can name the columns of table, which may be null. Its result is converted to
   // type as by an assignment, unless type is unknown. clause ("check constraints") is for errors.
   static Result<RowExpression> create(const ast::Expression& expression, StatementContext& context,
@@ -34,8 +36,6 @@ class RowExpression {
   [[nodiscard]] std::vector<std::uint16_t> get_column_indexes() const;
 
  private:
-  explicit RowExpression(plan::Expression expression) : expression_(std::move(expression)) {}
-
   plan::Expression expression_;
 };
 

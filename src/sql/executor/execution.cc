@@ -1,20 +1,72 @@
 #include "sql/executor/execution.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <chrono>
 
 #include "base/check.h"
 #include "sql/executor/common_table.h"
 #include "sql/executor/write_queue.h"
+#include "sql/plan/traversal.h"
 
 namespace quorate {
+
+namespace {
+
+// Returns the tables that a plan with nested writes scans or changes.
+std::vector<ObjectId> list_used_table_ids(const Plan& plan) {
+  std::vector<ObjectId> ids;
+  if (!plan.has_nested_writes()) return ids;
+  const auto add_tables = [&](const plan::Query& query) {
+    visit_nodes(query.root, [&](const plan::Node& node) {
+      if (const auto* scan = node.get_if<plan::TableScan>()) ids.push_back(scan->table->id);
+      if (const auto* modify = node.get_if<plan::Modify>()) ids.push_back(modify->table->id);
+    });
+  };
+  add_tables(plan.query);
+  std::ranges::for_each(plan.subqueries, add_tables);
+  std::ranges::for_each(plan.common_tables, add_tables, &plan::CommonTable::query);
+  return ids;
+}
+
+}  // namespace
 
 class Execution::State {
  public:
   explicit State(std::shared_ptr<const Plan> plan)
       : plan_(std::move(plan)),
-        is_buffered_(plan_->is_modifying || plan_->explain_mode != ExplainMode::kNone),
+        is_buffered_(plan_->is_modifying || plan_->call_outputs ||
+                     plan_->explain_mode != ExplainMode::kNone),
         frame_(*plan_),
         buffered_rows_(frame_.memory, plan_->columns.size()) {}
+
+  // Calls run, which continues the plan, with the state that its nested statements inherit.
+  template <typename Step>
+  auto enter_plan(StatementContext& context, Step run) {
+    if (!has_snapshot_) [[likely]] {
+      return run();
+    }
+    StatementSnapshot& snapshot = frame_.snapshot
+                                      ? *frame_.snapshot
+                                      : frame_.snapshot.emplace(context, frame_.memory, table_ids_,
+                                                                plan_->calls_stable_routine);
+    StatementFrame& statement = *context.statement;
+    const absl::Cleanup leave_plan = [&, old_state = std::tuple(statement.snapshot,
+                                                                statement.has_open_scans,
+                                                                statement.forbids_schema_changes)] {
+      std::tie(statement.snapshot, statement.has_open_scans, statement.forbids_schema_changes) =
+          old_state;
+      context.active_snapshot = snapshot.enclosing;
+    };
+    snapshot.enclosing = std::exchange(context.active_snapshot, &snapshot);
+    // The statements of a stable routine keep the snapshot of its caller.
+    if (statement.snapshot == nullptr) statement.snapshot = &snapshot;
+    statement.has_open_scans = true;
+    statement.forbids_schema_changes |= plan_->is_modifying || plan_->calls_stable_routine;
+    return run();
+  }
+
+  [[nodiscard]] StatementContext& get_context() const { return *frame_.context; }
 
   Result<void> open(StatementContext& context, std::span<const Value> parameters) {
     CHECK(frame_.context == nullptr && parameters.size() == plan_->parameter_types.size());
@@ -102,6 +154,8 @@ class Execution::State {
 
   std::shared_ptr<const Plan> plan_;
   bool is_buffered_;
+  bool has_snapshot_ = plan_->has_nested_writes() && plan_->uses_snapshot();
+  std::vector<ObjectId> table_ids_ = list_used_table_ids(*plan_);
   executor::Frame frame_;
   std::optional<executor::QueryReader> reader_;
   RowStore buffered_rows_;
@@ -116,11 +170,11 @@ Execution::Execution(std::shared_ptr<const Plan> plan)
 Execution::~Execution() = default;
 
 Result<void> Execution::open(StatementContext& context, std::span<const Value> parameters) {
-  return state_->open(context, parameters);
+  return state_->enter_plan(context, [&] { return state_->open(context, parameters); });
 }
 
 Result<bool> Execution::advance() {
-  return state_->advance();
+  return state_->enter_plan(state_->get_context(), [&] { return state_->advance(); });
 }
 
 std::span<const Value> Execution::get_row() const {

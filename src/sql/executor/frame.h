@@ -9,6 +9,7 @@
 #include "sql/executor/key_table.h"
 #include "sql/plan/plan.h"
 #include "sql/planner/explain.h"
+#include "sql/table/statement_snapshot.h"
 
 namespace quorate::executor {
 
@@ -57,6 +58,8 @@ class Frame final : public ExpressionFrame {
 
   const Plan& plan;
   MemoryAccount memory{memory_limits};
+  // Set while a plan with nested writes is open.
+  std::optional<StatementSnapshot> snapshot;
   // Of all rows that table scans have read, in the unit of ScanEstimate.
   double scan_cost = 0;
   // The operators have buffers that are too large to keep for the next run.

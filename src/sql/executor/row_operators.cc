@@ -200,7 +200,11 @@ class LockOperator final : public Operator {
     for (const auto& [table, key_slot, lock] : lock_.tables) {
       const std::optional<std::size_t> change_index =
           find_row_change(frame, *table, frame.slots[key_slot].get_string());
-      if (!change_index) continue;
+      if (!change_index) {
+        if (has_nested_change(get_frame(), *table, frame.slots[key_slot].get_string()))
+          return false;
+        continue;
+      }
       if (!is_change_of_active_query(frame, *change_index)) return false;
       if (first_later_change_ && *change_index >= *first_later_change_) continue;
       return make_error(ErrorCode::kFeatureNotSupported,

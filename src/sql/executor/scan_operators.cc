@@ -4,6 +4,8 @@
 
 #include "sql/evaluator/evaluator.h"
 #include "sql/executor/operator.h"
+#include "sql/spill/row_store.h"
+#include "types/record.h"
 
 namespace quorate::executor {
 namespace {
@@ -60,6 +62,35 @@ class ValuesScanOperator final : public Operator {
   std::size_t next_index_ = 0;
 };
 
+// The rows of a routine, which has run to its end.
+class RoutineRows final : public RowGenerator {
+ public:
+  explicit RoutineRows(MemoryAccount& memory) : rows_(memory, 1) {}
+
+  Result<void> call_routine(Frame& frame, const Expression& call) {
+    const SystemFunction& function = *call.get_if<plan::SystemCall>()->function;
+    std::vector<Value> arguments;
+    TRY(evaluate_row(frame, call.operands, arguments));
+    if (function.routine && !(function.is_strict && has_null(arguments))) {
+      TRY(frame.context->call_routine(*function.routine, arguments, &rows_));
+    }
+    return {};
+  }
+
+  Result<bool> generate_row(std::span<Value> row) override {
+    if (next_index_ == rows_.get_row_count()) return false;
+    const Row values = TRY(rows_.read_row(next_index_++));
+    std::ranges::fill(row, Value());
+    if (!values[0].is_null())
+      std::ranges::copy(row.size() == 1 ? values : RecordView(values[0]).get_fields(), row.begin());
+    return true;
+  }
+
+ private:
+  RowStore rows_;
+  std::size_t next_index_ = 0;
+};
+
 class FunctionScanOperator final : public Operator {
  public:
   FunctionScanOperator(OperatorParts parts, const plan::FunctionScan& scan)
@@ -70,6 +101,12 @@ class FunctionScanOperator final : public Operator {
     row_count_ = 0;
     std::vector<Value> arguments;
     for (const plan::SetFunctionCall& call : scan_.calls) {
+      if (call.function.create_generator == nullptr) {
+        auto rows = std::make_unique<RoutineRows>(get_frame().memory);
+        TRY(rows->call_routine(get_frame(), call.arguments.front()));
+        generators_.push_back(std::move(rows));
+        continue;
+      }
       TRY(evaluate_row(get_frame(), call.arguments, arguments));
       generators_.push_back(
           has_null(arguments) ? nullptr

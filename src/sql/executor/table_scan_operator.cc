@@ -6,6 +6,7 @@
 #include "sql/executor/lookup_cache.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/search_filter.h"
+#include "sql/table/snapshot_reader.h"
 #include "sql/table/table_reader.h"
 #include "types/comparison.h"
 
@@ -164,7 +165,7 @@ class TableScanOperator final : public Operator {
     do {
       if (remaining_row_count_-- == 0) return false;
       get_frame().scan_cost += row_cost_;
-      while (!TRY(reader_.read_row(row_))) {
+      while (!TRY(reads_snapshot_ ? read_snapshot_row() : reader_.read_row(row_))) {
         if (!(skips_prefixes_ ? TRY(skip_to_next_prefix()) : store_next_prefix())) return false;
         TRY(get_frame().check_for_interrupt());
         open_reader();
@@ -173,6 +174,7 @@ class TableScanOperator final : public Operator {
     for (const std::size_t index : large_columns_) {
       TRY(get_frame().count_new_value(row_[index]));
     }
+    if (reads_snapshot_) return true;
     if (scan_.needs_key) {
       get_frame().slots[scan_.get_key_slot()] = Value::from_string(reader_.get_stored_row().key);
     }
@@ -184,7 +186,7 @@ class TableScanOperator final : public Operator {
   }
 
   Result<std::size_t> skip_rows(std::size_t row_count) override {
-    return stages_.empty() && lists_.empty() ? reader_.skip_rows(row_count) : 0;
+    return stages_.empty() && lists_.empty() && !reads_snapshot_ ? reader_.skip_rows(row_count) : 0;
   }
 
   void add_early_filter(Slot slot, const std::function<bool()>& is_unneeded) override {
@@ -220,12 +222,19 @@ class TableScanOperator final : public Operator {
  private:
   void release_resources() override {
     reader_.close();
+    if (snapshot_reader_) snapshot_reader_->close();
     std::ranges::for_each(lists_, &SearchList::clear);
+  }
+
+  Result<bool> read_snapshot_row() {
+    return snapshot_reader_->read_row(
+        std::span(get_frame().slots).subspan(scan_.first_slot, row_.size() + 2));
   }
 
   Result<bool> run_filter_stages() {
     for (const FilterStage& stage : stages_) {
-      TRY(stage.decoder.decode_row(*get_frame().context, reader_.get_stored_row(), row_));
+      if (!reads_snapshot_)
+        TRY(stage.decoder.decode_row(*get_frame().context, reader_.get_stored_row(), row_));
       if (!TRY(evaluate_conjuncts(get_frame(), stage.conjuncts))) return false;
       if (stage.is_unneeded && stage.is_unneeded()) return false;
     }
@@ -244,7 +253,9 @@ class TableScanOperator final : public Operator {
       list.load_array(prefix_);
       combination_count *= static_cast<double>(list.get_size());
     }
-    skips_prefixes_ = lists_.size() > 1 && combination_count > kMaxEnumeratedCombinationCount;
+    reads_snapshot_ = get_frame().context->statement->snapshot != nullptr;
+    skips_prefixes_ =
+        !reads_snapshot_ && lists_.size() > 1 && combination_count > kMaxEnumeratedCombinationCount;
     return {};
   }
 
@@ -266,7 +277,15 @@ class TableScanOperator final : public Operator {
     if (mode == ReadMode::kSkipping) {
       context.transaction->set_search_filter(create_search_filter(get_frame(), scan_, conjuncts_));
     }
-    reader_.open(context, range_, scan_.direction, mode);
+    if (reads_snapshot_) [[unlikely]] {
+      if (!snapshot_reader_) {
+        snapshot_reader_ =
+            std::make_unique<SnapshotReader>(*scan_.table, *scan_.index, scan_.needed_columns);
+      }
+      snapshot_reader_->open(context, range_, scan_.direction, mode);
+    } else {
+      reader_.open(context, range_, scan_.direction, mode);
+    }
     if (mode == ReadMode::kSkipping) context.transaction->set_search_filter(nullptr);
   }
 
@@ -308,6 +327,9 @@ class TableScanOperator final : public Operator {
   // The list of the last index column, which varies fastest, comes first.
   std::vector<SearchList> lists_;
   bool skips_prefixes_ = false;
+  // Replaces reader_ under a StatementSnapshot.
+  std::unique_ptr<SnapshotReader> snapshot_reader_;
+  bool reads_snapshot_ = false;
 };
 
 }  // namespace

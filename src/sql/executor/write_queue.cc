@@ -42,6 +42,10 @@ std::optional<std::size_t> find_row_change(const Frame& frame, const TableSchema
   return find_written_key(frame, table.id, row_key);
 }
 
+bool has_nested_change(Frame& frame, const TableSchema& table, std::string_view row_key) {
+  return frame.snapshot && frame.snapshot->get_changed_rows(table).has_row(row_key);
+}
+
 bool is_change_of_active_query(const Frame& frame, std::size_t change_index) {
   const auto run =
       std::ranges::upper_bound(frame.key_runs, change_index, {}, &Frame::KeyRun::end_index);
@@ -60,24 +64,63 @@ WriteQueue::WriteQueue(Frame& frame, const plan::Modify& modify)
       modify_(modify),
       writer_(*frame.context->catalog, *modify.table, modify.updated_columns,
               modify.explicit_columns),
+      updated_columns_(modify.updated_columns),
       deferred_writes_(
           frame.memory,
           kHeaderWidth + (modify.kind == Kind::kDelete ? 0 : modify.table->columns.size())) {
-  const auto register_node = [this](const plan::Node& node) {
-    if (const auto* other = node.get_if<plan::Modify>()) register_modify(*other);
+  register_statement(writer_);
+}
+
+void WriteQueue::register_statement(TableWriter& writer) {
+  const auto register_node = [&](const plan::Node& node) {
+    if (const auto* other = node.get_if<plan::Modify>()) register_modify(*other, writer);
   };
-  visit_nodes(frame.plan.query.root, register_node);
-  for (const plan::CommonTable& table : frame.plan.common_tables) {
+  visit_nodes(frame_.plan.query.root, register_node);
+  for (const plan::CommonTable& table : frame_.plan.common_tables) {
     if (table.is_modifying) visit_nodes(table.query.root, register_node);
   }
 }
 
-void WriteQueue::register_modify(const plan::Modify& other) {
+void WriteQueue::add_updated_column(std::size_t column_index) {
+  const auto is_indexed = [&](const IndexSchema& index) {
+    return std::ranges::count(index.get_column_indexes(), column_index) > 0;
+  };
+  // The planner has not allowed for a row that moves ahead of its scan.
+  if (frame_.snapshot && std::ranges::any_of(modify_.table->indexes, is_indexed))
+    frame_.snapshot->hide_own_writes();
+  if (updated_columns_[column_index]) return;
+  updated_columns_[column_index] = true;
+  widened_writer_ =
+      std::make_unique<TableWriter>(*frame_.context->catalog, *modify_.table, updated_columns_);
+  widened_writer_->expect_changes(*modify_.table, updated_columns_);
+  register_statement(*widened_writer_);
+}
+
+TableWriter& WriteQueue::get_updater() {
+  return widened_writer_ ? *widened_writer_ : writer_;
+}
+
+Result<void> WriteQueue::check_unchanged(StoredRow old_row) {
+  constexpr ErrorCode kTriggeredDataChangeViolation{pack_sqlstate("27000")};
+  const TableSchema& table = *modify_.table;
+  // An exception handler can have undone the change.
+  if (!has_nested_change(frame_, table, old_row.key) ||
+      TRY(frame_.context->transaction->get(table.get_clustered_index().tree, old_row.key,
+                                           ReadMode::kSnapshot)) == old_row.value) {
+    return {};
+  }
+  return make_error(
+      kTriggeredDataChangeViolation,
+      R"(a row of "{}" was already changed by a trigger or function of the same statement)",
+      table.name);
+}
+
+void WriteQueue::register_modify(const plan::Modify& other, TableWriter& writer) {
   const TableSchema& table = *modify_.table;
   if (other.kind == Kind::kDelete) {
-    writer_.expect_changes(*other.table, ColumnMask(other.table->columns.size(), true));
+    writer.expect_changes(*other.table, ColumnMask(other.table->columns.size(), true));
   } else if (!other.updated_columns.empty()) {
-    writer_.expect_changes(*other.table, other.updated_columns);
+    writer.expect_changes(*other.table, other.updated_columns);
   }
   if (other.table != &table || !other.on_conflict) return;
   // For DO NOTHING, the table itself shows the keys that were written at once.
@@ -100,8 +143,13 @@ Result<bool> WriteQueue::write_row(Kind kind, StoredRow old_row, Row new_row) {
     return false;
   }
   if (kind != Kind::kDelete && !arbiters_.empty()) TRY(record_arbiter_keys(old_row, new_row));
-  TRY(modify_.is_deferred ? defer_write(kind, old_row, new_row)
-                          : apply_write(kind, old_row, new_row));
+  if (frame_.snapshot) [[unlikely]] {
+    // Nested statements must see the write, so the snapshot hides it instead.
+    if (modify_.is_deferred) frame_.snapshot->hide_own_writes();
+    if (kind != Kind::kInsert) TRY(check_unchanged(old_row));
+  }
+  TRY(modify_.is_deferred && !frame_.snapshot ? defer_write(kind, old_row, new_row)
+                                              : apply_write(kind, old_row, new_row));
   return true;
 }
 
@@ -123,7 +171,7 @@ Result<void> WriteQueue::record_arbiter_keys(StoredRow old_row, Row new_row) {
       scratch_row_.resize(new_row.size());
       TRY(decoder.decode_row(context, old_row, scratch_row_));
       for (std::size_t index = 0; index < new_row.size(); ++index) {
-        if (modify_.updated_columns[index]) scratch_row_[index] = new_row[index];
+        if (updated_columns_[index]) scratch_row_[index] = new_row[index];
       }
       row = scratch_row_;
     }
@@ -149,7 +197,7 @@ Result<void> WriteQueue::defer_write(Kind kind, StoredRow old_row, Row new_row) 
 Result<void> WriteQueue::apply_write(Kind kind, StoredRow old_row, Row new_row) {
   StatementContext& context = *frame_.context;
   if (kind == Kind::kInsert) return writer_.insert_row(context, new_row);
-  if (kind == Kind::kUpdate) return writer_.update_row(context, old_row, new_row);
+  if (kind == Kind::kUpdate) return get_updater().update_row(context, old_row, new_row);
   return writer_.delete_row(context, old_row);
 }
 

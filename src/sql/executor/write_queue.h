@@ -19,6 +19,11 @@ namespace quorate::executor {
 // result of find_row_change.
 [[nodiscard]] bool is_change_of_active_query(const Frame& frame, std::size_t change_index);
 
+// Returns whether Frame::snapshot has a change of the row. Unless find_row_change has one too, it
+// is that of a nested statement.
+[[nodiscard]] bool has_nested_change(Frame& frame, const TableSchema& table,
+                                     std::string_view row_key);
+
 // Carries out the deferred writes of all queues, in the order in which the statement made them.
 Result<void> flush_write_queues(Frame& frame);
 
@@ -36,6 +41,11 @@ class WriteQueue {
   // an index of an ON CONFLICT clause. Omits the rows that DO NOTHING can find in the table.
   Result<bool> is_key_written(const IndexSchema& arbiter, Row row);
 
+  // Fails if a nested statement has changed old_row since it was read.
+  Result<void> check_unchanged(StoredRow old_row);
+  // Makes updates also write a column that is not in SET, because a trigger has changed it.
+  void add_updated_column(std::size_t column_index);
+
   // Carries out the deferred writes that precede end_index.
   Result<void> flush_writes(std::size_t end_index);
   void clear();
@@ -49,8 +59,10 @@ class WriteQueue {
     RowDecoder decoder;
   };
 
-  // Takes account of other, a Modify of the same statement.
-  void register_modify(const plan::Modify& other);
+  // Makes writer and arbiters_ take account of each Modify of the statement.
+  void register_statement(TableWriter& writer);
+  void register_modify(const plan::Modify& other, TableWriter& writer);
+  TableWriter& get_updater();
   Result<void> record_arbiter_keys(StoredRow old_row, Row new_row);
   Result<void> defer_write(plan::Modify::Kind kind, StoredRow old_row, Row new_row);
   Result<void> apply_write(plan::Modify::Kind kind, StoredRow old_row, Row new_row);
@@ -58,6 +70,10 @@ class WriteQueue {
   Frame& frame_;
   const plan::Modify& modify_;
   TableWriter writer_;
+  // Includes those of add_updated_column.
+  ColumnMask updated_columns_;
+  // Replaces writer_ for updates after add_updated_column.
+  std::unique_ptr<TableWriter> widened_writer_;
   // The indexes for which some queue of the statement calls is_key_written.
   std::vector<Arbiter> arbiters_;
   // The kind, the old key and the old value, followed by the new row.

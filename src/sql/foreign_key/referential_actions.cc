@@ -283,8 +283,11 @@ Result<void> enforce_foreign_keys(SessionContext& context) {
   if (context.foreign_key_events.get_event_count() == 0) return {};
   const auto restore_mode = validate_reads(context);
   context.statement->is_enforcing_foreign_keys = true;
+  // In PostgreSQL, an action is a trigger.
+  ++context.trigger_depth;
   const absl::Cleanup end_enforcement = [&] {
     context.statement->is_enforcing_foreign_keys = false;
+    --context.trigger_depth;
     context.foreign_key_events.clear();
   };
   // Actions and checks run in the order of their events, as PostgreSQL's triggers do. An action

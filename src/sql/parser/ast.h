@@ -96,6 +96,12 @@ struct FunctionCall {
   std::vector<SortItem> order_by;
   std::shared_ptr<const Expression> filter;
   std::shared_ptr<const WindowDefinition> window;
+  // Those of the last arguments.
+  std::vector<std::string> argument_names;
+  // The last argument follows VARIADIC.
+  bool is_variadic = false;
+  // CALL p(...) is SELECT * FROM p(...) with this set.
+  bool is_procedure = false;
 };
 
 struct Cast {

@@ -228,9 +228,9 @@ Result<ast::DdlStatement> convert_comment(const CommentStmt& statement) {
                              "COMMENT"};
   }
   const ObjectKindName* kind = find_object_kind(statement.objtype);
-  TRY(reject_unsupported(
-      {{kind == nullptr && statement.objtype != OBJECT_COLUMN,
-        "a comment on an object other than a schema, type, relation or column"}}));
+  TRY(reject_unsupported({{kind == nullptr && statement.objtype != OBJECT_COLUMN,
+                           "a comment on an object other than a schema, type, routine, trigger, "
+                           "relation or column"}}));
   ast::SetComment result{.text = copy_string(statement.comment)};
   std::vector<std::string> parts = convert_strings(&cast_node<List>(statement.object));
   if (kind != nullptr) {
@@ -296,16 +296,9 @@ std::string_view get_unsupported_action_name(AlterTableType type) {
     case AT_DetachPartition:
     case AT_DetachPartitionFinalize:
       return "DETACH PARTITION";
-    case AT_EnableTrig:
     case AT_EnableAlwaysTrig:
     case AT_EnableReplicaTrig:
-    case AT_EnableTrigAll:
-    case AT_EnableTrigUser:
-      return "ENABLE TRIGGER";
-    case AT_DisableTrig:
-    case AT_DisableTrigAll:
-    case AT_DisableTrigUser:
-      return "DISABLE TRIGGER";
+      return "ENABLE ALWAYS or REPLICA TRIGGER";
     case AT_EnableRule:
     case AT_EnableAlwaysRule:
     case AT_EnableReplicaRule:
@@ -385,6 +378,14 @@ Result<ast::TableAction> convert_table_action(const AlterTableCmd& command) {
     case AT_ResetOptions:
       TRY(check_column_options(cast_node<List>(command.def)));
       return ast::SetColumnHint{name};
+    case AT_EnableTrig:
+    case AT_EnableTrigAll:
+    case AT_EnableTrigUser:
+      return ast::EnableTriggers{name};
+    case AT_DisableTrig:
+    case AT_DisableTrigAll:
+    case AT_DisableTrigUser:
+      return ast::EnableTriggers{name, false, command.subtype == AT_DisableTrigAll};
     case AT_SetStatistics:
     case AT_SetStorage:
     case AT_SetCompression:

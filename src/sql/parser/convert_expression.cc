@@ -169,17 +169,36 @@ Result<Expression> convert_make_interval(const FuncCall& node, ast::FunctionCall
   return result;
 }
 
+Result<Expression> convert_arguments(const FuncCall& node, ast::FunctionCall call, int depth) {
+  std::vector<Expression> arguments;
+  for (const Node* argument : get_elements(node.args)) {
+    if (get_tag(argument) == T_NamedArgExpr) {
+      const auto& named = cast_node<NamedArgExpr>(argument);
+      if (std::ranges::count(call.argument_names, named.name) > 0) {
+        return make_syntax_error(
+            fmt::format(R"(argument name "{}" used more than once)", named.name), named.location);
+      }
+      call.argument_names.emplace_back(named.name);
+      argument = &cast_node<Node>(named.arg);
+    } else if (!call.argument_names.empty()) {
+      return make_syntax_error("a positional argument cannot follow a named one", node.location);
+    }
+    arguments.push_back(TRY(convert_expression(argument, depth)));
+  }
+  return Expression{std::move(call), std::move(arguments), get_position(node.location)};
+}
+
 Result<Expression> convert_function_call(const FuncCall& node, int depth) {
   if (node.agg_within_group && node.over != nullptr) {
     return make_unsupported_error("OVER with WITHIN GROUP", node.location);
   }
-  if (node.func_variadic) return make_unsupported_error("VARIADIC", node.location);
   ast::FunctionCall call;
   call.name = TRY(convert_qualified_name(node.funcname, node.location));
   if (node.funcformat == COERCE_SQL_SYNTAX && call.name.name == "extract") {
     TRY(reject_parameter(get_elements(node.args)[0]));
   }
   call.has_star = node.agg_star;
+  call.is_variadic = node.func_variadic;
   call.is_distinct = node.agg_distinct;
   call.is_within_group = node.agg_within_group;
   call.order_by = TRY(convert_sort_items(node.agg_order, depth));
@@ -193,7 +212,7 @@ Result<Expression> convert_function_call(const FuncCall& node, int depth) {
     call.window = std::move(window);
   }
   if (call.name.name == "make_interval") return convert_make_interval(node, std::move(call), depth);
-  return convert_node(std::move(call), node.location, {node.args}, depth);
+  return convert_arguments(node, std::move(call), depth);
 }
 
 Result<Expression> convert_value_keyword(const SQLValueFunction& node) {
@@ -322,8 +341,6 @@ Result<Expression> convert_construct(const Node* node, int depth) {
     }
     case T_SetToDefault:
       return make_expression(Construct::kDefault, cast_node<SetToDefault>(node).location);
-    case T_NamedArgExpr:
-      return make_unsupported_error("a named argument", cast_node<NamedArgExpr>(node).location);
     case T_GroupingFunc:
       return convert_node(ast::FunctionCall{.name = {.name = "grouping"}},
                           cast_node<GroupingFunc>(node).location,

@@ -1,4 +1,5 @@
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
 
 #include <map>
 #include <ranges>
@@ -60,15 +61,24 @@ Result<ReportField> convert_diagnostic(PLpgSQL_getdiag_kind kind) {
 
 class ProgramConverter {
  public:
-  explicit ProgramConverter(const PLpgSQL_function& function)
-      : datums_(make_span(function.datums, function.ndatums)) {
+  ProgramConverter(const PLpgSQL_function& function, const Signature& signature,
+                   int placeholder_count)
+      : datums_(make_span(function.datums, function.ndatums)),
+        placeholder_count_(placeholder_count),
+        program_{.signature = signature} {
     program_.variables.resize(datums_.size());
+    for (int number = placeholder_count; number < function.found_varno; ++number) {
+      program_.parameter_variables.push_back(add_implicit_variable(number, ""));
+    }
+    if (!signature.is_trigger) program_.numbered_variables = program_.parameter_variables;
+    visible_variables_ = program_.parameter_variables;
     program_.conflict_policy = static_cast<NameConflictPolicy>(function.resolve_option);
     program_.found_variable = add_implicit_variable(function.found_varno, "pg_catalog.bool");
   }
 
   Result<Program> finish(const PLpgSQL_stmt_block& body) {
     program_.body = TRY(convert_statement(cast_node<PLpgSQL_stmt>(&body)));
+    if (failure_) return *failure_;
     return std::move(program_);
   }
 
@@ -93,7 +103,9 @@ class ProgramConverter {
         return make_unsupported_error("a cursor in PL/pgSQL");
       type_name = copy_string(scalar.datatype->typname);
     }
-    std::optional<Sql> default_value = convert_optional_value(variable.default_val);
+    std::optional<Sql> default_value;
+    if (const PLpgSQL_expr* value = variable.default_val)
+      default_value = convert_assigned_value(value->query, value->ns);
     program_.variables[number] = {variable.refname, std::move(type_name), variable.notnull,
                                   std::move(default_value)};
     return {};
@@ -107,6 +119,8 @@ class ProgramConverter {
     std::optional<std::size_t> index;
     if (item != nullptr) index = scope_indexes_[item];
     for (const PLpgSQL_nsitem* new_item : std::views::reverse(new_items)) {
+      if (new_item->itemtype == PLPGSQL_NSTYPE_REC && new_item->itemno < placeholder_count_)
+        continue;
       ScopeEntry entry{.name = static_cast<const char*>(new_item->name), .previous_index = index};
       if (new_item->itemtype != PLPGSQL_NSTYPE_LABEL) entry.variable = new_item->itemno;
       index = scope_indexes_[new_item] = program_.scope_entries.size();
@@ -117,10 +131,16 @@ class ProgramConverter {
 
   Sql convert_sql(const PLpgSQL_expr* sql) { return {sql->query, convert_scope(sql->ns)}; }
 
+  Sql convert_assigned_value(const std::string& value, const PLpgSQL_nsitem* scope) {
+    // The subscripts of the copy would start at 1.
+    if (program_.signature.is_trigger && normalize_word(value) == "tg_argv") {
+      failure_ = make_unsupported_error("assigning TG_ARGV as a whole");
+    }
+    return {"SELECT " + value, convert_scope(scope)};
+  }
   Sql convert_value(const PLpgSQL_expr* value) {
     return {fmt::format("SELECT {}", value->query), convert_scope(value->ns)};
   }
-
   std::optional<Sql> convert_optional_value(const PLpgSQL_expr* value) {
     return value == nullptr ? std::nullopt : std::optional(convert_value(value));
   }
@@ -137,16 +157,26 @@ class ProgramConverter {
     return {.sql = convert_value(text), .is_dynamic = true, .arguments = convert_values(arguments)};
   }
 
-  [[nodiscard]] Target convert_target(int number) const {
-    if (datums_[number]->dtype != PLPGSQL_DTYPE_RECFIELD) {
-      return {.variable = static_cast<VariableIndex>(number)};
+  // Replaces a placeholder by the variable that it stands for.
+  VariableIndex resolve_variable(int number) {
+    if (number >= placeholder_count_) return number;
+    const std::string_view name = get_datum<PLpgSQL_variable>(number).refname;
+    for (const VariableIndex index : std::views::reverse(visible_variables_)) {
+      if (program_.variables[index].name == name) return index;
     }
+    failure_ = make_syntax_error(fmt::format(R"("{}" is not a known variable)", name));
+    return number;
+  }
+
+  Target convert_target(int number) {
+    if (datums_[number]->dtype != PLPGSQL_DTYPE_RECFIELD)
+      return {.variable = resolve_variable(number)};
     const auto& field = get_datum<PLpgSQL_recfield>(number);
-    return {static_cast<VariableIndex>(field.recparentno), field.fieldname};
+    return {resolve_variable(field.recparentno), field.fieldname};
   }
 
   // variable may be null.
-  [[nodiscard]] std::vector<Target> convert_targets(const PLpgSQL_variable* variable) const {
+  std::vector<Target> convert_targets(const PLpgSQL_variable* variable) {
     if (variable == nullptr) return {};
     if (variable->dtype != PLPGSQL_DTYPE_ROW) return {convert_target(variable->dno)};
     const auto& row = cast_node<PLpgSQL_row>(variable);
@@ -219,8 +249,9 @@ class ProgramConverter {
       case PLPGSQL_STMT_ROLLBACK:
         return make_unsupported_error("COMMIT or ROLLBACK in PL/pgSQL");
       case PLPGSQL_STMT_RETURN_NEXT:
+        return convert_body(cast_node<PLpgSQL_stmt_return_next>(node));
       case PLPGSQL_STMT_RETURN_QUERY:
-        return make_unsupported_error("RETURN NEXT or RETURN QUERY");
+        return convert_body(cast_node<PLpgSQL_stmt_return_query>(node));
       case PLPGSQL_STMT_FORC:
       case PLPGSQL_STMT_OPEN:
       case PLPGSQL_STMT_FETCH:
@@ -232,9 +263,12 @@ class ProgramConverter {
 
   Result<Body> convert_body(const PLpgSQL_stmt_block& node) {
     Block block{.label = copy_string(node.label)};
+    const std::size_t outer_count = visible_variables_.size();
+    const absl::Cleanup end_scope = [&] { visible_variables_.resize(outer_count); };
     for (const int number : make_span(node.initvarnos, node.n_initvars)) {
       TRY(add_declared_variable(number));
       block.variables.push_back(number);
+      visible_variables_.push_back(number);
     }
     block.body = TRY(convert_statements(node.body));
     if (node.exceptions == nullptr) return block;
@@ -261,9 +295,8 @@ class ProgramConverter {
     });
     if (end == text.end() || *end == '[')
       return make_unsupported_error("assignment to an array element");
-    return Assignment{
-        convert_target(node.varno),
-        {"SELECT " + std::string(std::next(end), text.end()), convert_scope(node.expr->ns)}};
+    return Assignment{convert_target(node.varno),
+                      convert_assigned_value({std::next(end), text.end()}, node.expr->ns)};
   }
 
   Result<void> add_branch(const PLpgSQL_expr* condition, const List* body, Conditional& output) {
@@ -331,10 +364,31 @@ class ProgramConverter {
                 convert_optional_value(node.cond)};
   }
 
-  static Result<Body> convert_body(const PLpgSQL_stmt_return& node) {
-    // The parser appends a RETURN without a line number.
-    if (node.lineno == 0 || (node.expr == nullptr && node.retvarno < 0)) return Jump();
-    return make_error(ErrorCode::kDatatypeMismatch, "RETURN cannot have a value in a DO block");
+  Result<Body> convert_body(const PLpgSQL_stmt_return& node) {
+    const bool needs_value = program_.signature.returns_value && !program_.signature.returns_set;
+    if (node.expr == nullptr) {
+      if (needs_value) return make_syntax_error("RETURN needs a value in this function");
+      return Return();
+    }
+    if (!needs_value)
+      return make_error(ErrorCode::kDatatypeMismatch, "RETURN cannot have a value here");
+    const PLpgSQL_nsitem* const item =
+        plpgsql_ns_lookup(node.expr->ns, /*localmode=*/false,
+                          normalize_word(node.expr->query).c_str(), nullptr, nullptr, nullptr);
+    if (item == nullptr) return Return{.value = convert_value(node.expr)};
+    return Return{.variable = resolve_variable(item->itemno)};
+  }
+
+  Result<Body> convert_body(const PLpgSQL_stmt_return_next& node) {
+    Return result{.value = convert_optional_value(node.expr), .is_next = true};
+    if (!result.value && program_.signature.returns_value)
+      result.variable = resolve_variable(node.retvarno);
+    return result;
+  }
+
+  Result<Body> convert_body(const PLpgSQL_stmt_return_query& node) {
+    if (node.query != nullptr) return ReturnQuery{{.sql = convert_sql(node.query)}};
+    return ReturnQuery{convert_dynamic_query(node.dynquery, node.params)};
   }
 
   Result<Body> convert_body(const PLpgSQL_stmt_raise& node) {
@@ -384,6 +438,11 @@ class ProgramConverter {
   }
 
   std::span<PLpgSQL_datum*> datums_;
+  int placeholder_count_;
+  // In the order of their declarations.
+  std::vector<VariableIndex> visible_variables_;
+  // The first error of a function that returns no Result.
+  std::optional<Failure> failure_;
   Program program_;
   std::map<const PLpgSQL_nsitem*, std::size_t> scope_indexes_;
   int depth_ = 0;
@@ -402,8 +461,14 @@ ErrorCode convert_error_code(int packed_code) {
   return ErrorCode{pack_sqlstate(sqlstate)};
 }
 
-Result<Program> convert_program(const PLpgSQL_function& function) {
-  return ProgramConverter(function).finish(*function.action);
+Result<Program> convert_program(const PLpgSQL_function& function, const Signature& signature,
+                                int placeholder_count) {
+  return ProgramConverter(function, signature, placeholder_count).finish(*function.action);
+}
+
+std::string normalize_word(std::string text) {
+  absl::StripAsciiWhitespace(&text);
+  return absl::AsciiStrToLower(text);
 }
 
 }  // namespace quorate::plpgsql

@@ -2,6 +2,7 @@
 
 #include "sql/catalog/role.h"
 #include "sql/parser/convert_ddl.h"
+#include "sql/parser/convert_routine.h"
 #include "sql/parser/keywords.h"
 
 namespace quorate {
@@ -45,7 +46,10 @@ Result<ast::ChangePrivileges::Target> convert_grant_target(ObjectType type) {
   if (type == OBJECT_TABLE) return kTables;
   if (type == OBJECT_SEQUENCE) return kSequences;
   if (type == OBJECT_SCHEMA) return kNamespaces;
-  return make_unsupported_error("a privilege on anything but schemas, tables, views and sequences");
+  if (type == OBJECT_FUNCTION) return kFunctions;
+  if (type == OBJECT_PROCEDURE) return kProcedures;
+  if (type == OBJECT_ROUTINE) return kRoutines;
+  return make_unsupported_error("a privilege on anything but schemas, relations and routines");
 }
 
 Result<ast::DdlStatement> convert_grant(const GrantStmt& statement) {
@@ -56,6 +60,8 @@ Result<ast::DdlStatement> convert_grant(const GrantStmt& statement) {
                                .role_names = convert_role_names(statement.grantees)};
   if (statement.objtype == OBJECT_SCHEMA || statement.targtype != ACL_TARGET_OBJECT) {
     change.namespace_names = convert_strings(statement.objects);
+  } else if (change.target >= ast::ChangePrivileges::Target::kFunctions) {
+    change.routines = TRY(convert_routine_names(statement.objects, statement.objtype));
   } else {
     change.relations = TRY(convert_table_names(statement.objects));
   }

@@ -5,6 +5,7 @@
 
 #include "sql/catalog/extensions.h"
 #include "sql/parser/convert_ddl.h"
+#include "sql/parser/convert_routine.h"
 #include "sql/parser/format.h"
 #include "sql/parser/keywords.h"
 #include "types/wire_format.h"
@@ -222,6 +223,8 @@ Result<ast::NoOperation> convert_lock(const LockStmt& statement) {
 Result<ast::UtilityStatement> convert_utility_statement(const Node* node,
                                                         std::string_view statement_text) {
   using Statement = ast::UtilityStatement;
+  if (auto definition = TRY(convert_routine_statement(node)))
+    return Statement{std::move(*definition)};
   if (std::optional<ast::DdlStatement> change = TRY(convert_owner_change(node, statement_text))) {
     return Statement{std::move(*change)};
   }
@@ -287,6 +290,13 @@ Result<ast::UtilityStatement> convert_utility_statement(const Node* node,
       if (!ddl) return make_unsupported_error(get_command_name(statement_text));
       return Statement{std::move(*ddl)};
   }
+}
+
+Result<ast::RoutineOptions::Setting> convert_routine_setting(const VariableSetStmt& statement) {
+  TRY(reject_unsupported({{statement.kind == VAR_SET_CURRENT, "SET FROM CURRENT"},
+                          {statement.kind == VAR_SET_MULTI, "a routine with transaction modes"}}));
+  auto [name, value] = TRY(convert_assignment(statement));
+  return ast::RoutineOptions::Setting{std::move(name), std::move(value)};
 }
 
 }  // namespace quorate

@@ -11,6 +11,7 @@
 #include "sql/catalog/schema.h"
 #include "sql/parser/ast.h"
 #include "sql/parser/role_ast.h"
+#include "sql/parser/routine_ast.h"
 
 namespace quorate::ast {
 
@@ -248,10 +249,11 @@ struct SetColumnHint {
   std::string column;
 };
 
-using TableAction = std::variant<AddColumn, DropColumn, ConstraintDefinition, AddIndexConstraint,
-                                 DropConstraint, ValidateConstraint, SetColumnDefault,
-                                 SetColumnNotNull, SetColumnType, SetColumnIdentity,
-                                 DropColumnIdentity, RenameColumn, RenameConstraint, SetColumnHint>;
+using TableAction =
+    std::variant<AddColumn, DropColumn, ConstraintDefinition, AddIndexConstraint, DropConstraint,
+                 ValidateConstraint, SetColumnDefault, SetColumnNotNull, SetColumnType,
+                 SetColumnIdentity, DropColumnIdentity, RenameColumn, RenameConstraint,
+                 SetColumnHint, EnableTriggers>;
 
 struct AlterTable {
   QualifiedName table;
@@ -365,7 +367,8 @@ struct DdlStatement {
                CreateEnum, AddEnumValue, RenameType, DropTypes, DefineRole, DropRoles,
                ChangePrivileges, ChangeOwner, CreateNamespace, DropNamespaces, SetNamespaceComment,
                CreateComposite, CreateDomain, AlterDomain, SetTypeComment, CreateExtension,
-               DropExtensions>
+               DropExtensions, CreateRoutine, AlterRoutine, DropRoutines, CreateTrigger,
+               ChangeTrigger>
       body;
   // The command tag, such as "DROP INDEX".
   std::string tag;

@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <span>
 
-#include "sql/catalog/extensions.h"
 #include "sql/catalog/object_names.h"
 #include "types/type.h"
 
@@ -67,8 +66,16 @@ class NodeFormatter {
     if (operands_.empty() && std::ranges::count(kKeywords, call.name.name) != 0) {
       return absl::AsciiStrToUpper(call.name.name);
     }
-    const bool keeps_schema = find_extension_of(call.name.name) != nullptr;
-    return format_call(format_qualified_name(keeps_schema ? call.name.schema : "", call.name.name));
+    std::vector<std::string> arguments(operands_.begin(), operands_.end());
+    std::size_t index = arguments.size() - call.argument_names.size();
+    for (const std::string& name : call.argument_names) {
+      arguments[index++].insert(0, quote_identifier(name) + " => ");
+    }
+    if (call.is_variadic) arguments.back().insert(0, "VARIADIC ");
+    const std::string& schema = call.name.schema;
+    return fmt::format(
+        "{}({})", format_qualified_name(schema == kSystemNamespace ? "" : schema, call.name.name),
+        fmt::join(arguments, ", "));
   }
 
   Result<std::string> operator()(const ast::Cast& cast) const {
@@ -170,13 +177,20 @@ class NodeFormatter {
   std::span<const std::string> operands_;
 };
 
-Result<std::string> format_tree(const ast::Expression& expression, bool is_domain_check) {
-  if (is_domain_check && std::holds_alternative<ast::ColumnReference>(expression.node))
-    return "VALUE";
+enum class ColumnStyle : std::uint8_t { kName, kValueKeyword, kQualifiedName };
+
+Result<std::string> format_tree(const ast::Expression& expression, ColumnStyle style) {
+  if (const auto* reference = std::get_if<ast::ColumnReference>(&expression.node)) {
+    if (style == ColumnStyle::kValueKeyword) return "VALUE";
+    if (style == ColumnStyle::kQualifiedName && !reference->table.empty()) {
+      return quote_identifier(reference->table) + "." +
+             TRY(NodeFormatter(std::span<const std::string>())(*reference));
+    }
+  }
   std::vector<std::string> operands;
   operands.reserve(expression.operands.size());
   for (const ast::Expression& operand : expression.operands) {
-    operands.push_back(TRY(format_tree(operand, is_domain_check)));
+    operands.push_back(TRY(format_tree(operand, style)));
   }
   return std::visit(NodeFormatter(operands), expression.node);
 }
@@ -184,11 +198,15 @@ Result<std::string> format_tree(const ast::Expression& expression, bool is_domai
 }  // namespace
 
 Result<std::string> format_expression(const ast::Expression& expression) {
-  return format_tree(expression, /*is_domain_check=*/false);
+  return format_tree(expression, ColumnStyle::kName);
 }
 
 Result<std::string> format_domain_check(const ast::Expression& condition) {
-  return format_tree(condition, /*is_domain_check=*/true);
+  return format_tree(condition, ColumnStyle::kValueKeyword);
+}
+
+Result<std::string> format_qualified_expression(const ast::Expression& condition) {
+  return format_tree(condition, ColumnStyle::kQualifiedName);
 }
 
 }  // namespace quorate

@@ -15,4 +15,7 @@ Result<std::string> format_expression(const ast::Expression& expression);
 // Like format_expression, but spells the column reference VALUE.
 Result<std::string> format_domain_check(const ast::Expression& condition);
 
+// Like format_expression, but keeps the qualifiers of columns, which only a trigger stores.
+Result<std::string> format_qualified_expression(const ast::Expression& condition);
+
 }  // namespace quorate

@@ -8,6 +8,7 @@
 #include "runtime/execution_context.h"
 #include "runtime/fiber.h"
 #include "sql/parser/convert.h"
+#include "sql/parser/convert_routine.h"
 #include "sql/parser/preprocessor.h"
 
 namespace quorate {
@@ -70,6 +71,9 @@ Result<ast::Statement> convert_statement(const RawStmt& raw, std::string_view te
       break;
     case T_ExplainStmt:
       statement.body = TRY(convert_explain(cast_node<ExplainStmt>(raw.stmt)));
+      break;
+    case T_CallStmt:
+      statement.body = TRY(convert_call(cast_node<CallStmt>(raw.stmt)));
       break;
     case T_DoStmt:
       statement.body = ast::UtilityStatement{TRY(convert_do_block(cast_node<DoStmt>(raw.stmt)))};

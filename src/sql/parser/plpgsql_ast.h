@@ -173,6 +173,19 @@ struct Command {
   bool discards_rows = false;
 };
 
+// RETURN or RETURN NEXT.
+struct Return {
+  std::optional<Sql> value;
+  // Set instead of value if that is only a variable.
+  std::optional<VariableIndex> variable;
+  bool is_next = false;
+};
+
+// RETURN QUERY, or the last statement of an SQL function.
+struct ReturnQuery {
+  Query query;
+};
+
 struct GetDiagnostics {
   struct Item {
     Target target;
@@ -184,16 +197,35 @@ struct GetDiagnostics {
 
 struct Statement {
   std::variant<Block, Assignment, Conditional, Loop, Jump, Raise, Assertion, Command,
-               GetDiagnostics>
+               GetDiagnostics, Return, ReturnQuery>
       body;
   int line_number = 0;
 };
 
+// What the body of a routine can refer to. The default is that of DO.
+struct Signature {
+  std::string name = "inline_code_block";
+  // For a trigger function: NEW, OLD and the other special variables.
+  std::vector<std::string> parameter_names;
+  bool is_trigger = false;
+  bool is_polymorphic = false;
+  bool returns_set = false;
+  // RETURN, or for a set RETURN NEXT, needs a value.
+  bool returns_value = false;
+};
+
 struct Program {
+  Signature signature;
   std::vector<Declaration> variables;
   std::vector<ScopeEntry> scope_entries;
   VariableIndex found_variable = 0;
+  // One for each of Signature::parameter_names.
+  std::vector<VariableIndex> parameter_variables;
+  // Those that $1, $2 and so on stand for.
+  std::vector<VariableIndex> numbered_variables;
   NameConflictPolicy conflict_policy = NameConflictPolicy::kError;
+  // False for the body of an SQL function.
+  bool assigns_call_outputs = true;
   Statement body;
 };
 

@@ -22,6 +22,9 @@ namespace quorate::plpgsql {
 // Converts PostgreSQL's packed form of an SQLSTATE.
 [[nodiscard]] ErrorCode convert_error_code(int packed_code);
 
-Result<Program> convert_program(const PLpgSQL_function& function);
+// The first datums of function are placeholder_count records that stand for the visible variable
+// with their name, and then the parameters.
+Result<Program> convert_program(const PLpgSQL_function& function, const Signature& signature,
+                                int placeholder_count);
 
 }  // namespace quorate::plpgsql

@@ -2,10 +2,11 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/functional/function_ref.h>
-#include <absl/strings/match.h>
+#include <absl/strings/ascii.h>
 
 #include <algorithm>
 #include <csetjmp>
+#include <set>
 
 #include "runtime/background.h"
 #include "runtime/execution_context.h"
@@ -20,6 +21,12 @@ extern __thread ErrorContextCallback* library_error_callbacks asm("error_context
 extern __thread MemoryContext library_memory_context asm("CurrentMemoryContext");
 extern __thread PLpgSQL_datum** library_datums asm("plpgsql_Datums");
 extern __thread int library_datum_count asm("plpgsql_nDatums");
+extern __thread PLpgSQL_function* library_function asm("plpgsql_curr_compile");
+extern __thread MemoryContext library_compile_context asm("plpgsql_compile_tmp_cxt");
+extern __thread bool library_checks_syntax asm("plpgsql_check_syntax");
+extern __thread PLpgSQL_stmt_block* library_parse_result asm("plpgsql_parse_result");
+// Only the library exports this one.
+void plpgsql_start_datums();
 }
 // NOLINTEND(cppcoreguidelines-avoid-non-const-global-variables)
 
@@ -45,9 +52,6 @@ Failure convert_error(const ErrorData& error) {
     return make_unsupported_error("a cursor in PL/pgSQL");
   if (message.starts_with("collations are not")) {
     return make_unsupported_error("COLLATE in a declaration");
-  }
-  if (message.ends_with("is not a known variable") && absl::StrContains(message, '.')) {
-    return make_unsupported_error("assignment to a field of a record");
   }
   if (message.starts_with("memory exhausted")) {
     return make_error(ErrorCode::kStatementTooComplex, "{}", message);
@@ -81,21 +85,78 @@ Result<Output> run_parser(absl::FunctionRef<void()> parse,
   return convert_error(*error);
 }
 
-Result<Program> parse_on_current_thread(std::string_view text) {
-  PreprocessedText preprocessed = TRY(preprocess_text(text));
-  const PLpgSQL_function* function = nullptr;
+// Returns the names that precede a dot, as r does in r.field.
+std::set<std::string> list_qualifiers(std::string_view text) {
+  std::set<std::string> names;
+  for (std::size_t end = text.find('.'); end != std::string_view::npos; end = text.find('.')) {
+    const std::string_view prefix = text.substr(0, end);
+    text.remove_prefix(end + 1);
+    if (prefix.size() > 2 && prefix.back() == '"') {
+      const std::size_t begin = prefix.rfind('"', end - 2) + 1;
+      names.emplace(prefix.substr(begin, end - 1 - begin));
+    } else {
+      const auto begin = std::find_if_not(prefix.rbegin(), prefix.rend(), is_name_character);
+      names.insert(absl::AsciiStrToLower(std::string(begin.base(), prefix.end())));
+    }
+  }
+  std::erase_if(names, [](const std::string& name) {
+    return name.empty() || absl::ascii_isdigit(name.front());
+  });
+  return names;
+}
+
+// The library allows an assignment to a field only for a record, and cannot know which types are
+// composite. So each of qualifiers is declared as a record, outside the scope of the parameters.
+// See try_call_library.
+void compile_function(const char* text, const Signature& signature,
+                      const std::set<std::string>& qualifiers, PLpgSQL_function& function) {
+  library_function = &function;
+  library_compile_context = library_memory_context;
+  library_checks_syntax = true;
+  plpgsql_scanner_init(text);
+  plpgsql_start_datums();
+  plpgsql_ns_init();
+  plpgsql_ns_push("", PLPGSQL_LABEL_OTHER);
+  for (const std::string& name : qualifiers) {
+    plpgsql_build_record(name.c_str(), 0, nullptr, 0, /*add2namespace=*/true);
+  }
+  plpgsql_ns_push(signature.name.c_str(), PLPGSQL_LABEL_BLOCK);
+  PLpgSQL_type* const scalar_type = plpgsql_build_datatype(0, -1, 0, nullptr);
+  int parameter_count = 0;
+  for (const std::string& name : signature.parameter_names) {
+    const int number = plpgsql_build_variable(name.c_str(), 0, scalar_type, !name.empty())->dno;
+    std::array<char, sizeof("$2147483647")> numbered_name{};
+    fmt::format_to(numbered_name.data(), "${}", ++parameter_count);
+    if (!signature.is_trigger) plpgsql_ns_additem(PLPGSQL_NSTYPE_VAR, number, numbered_name.data());
+  }
+  function.found_varno = plpgsql_build_variable("found", 0, scalar_type, true)->dno;
+  function.fn_retset = signature.returns_set;
+  // The grammar only tests whether there is one.
+  function.out_param_varno = signature.returns_value ? -1 : function.found_varno;
+  plpgsql_yyparse();
+  function.action = library_parse_result;
+  plpgsql_scanner_finish();
+  function.datums = library_datums;
+  function.ndatums = library_datum_count;
+}
+
+Result<Program> parse_on_current_thread(std::string_view text, const Signature& signature) {
+  const PreprocessedText preprocessed = TRY(preprocess_text(text));
+  const std::set<std::string> qualifiers = list_qualifiers(preprocessed.text);
+  PLpgSQL_function function{};
   Result<Program> program;
   call_on_new_stack(kBaseStackBytes + (preprocessed.token_count * kStackBytesPerToken), [&] {
-    program =
-        run_parser<Program>([&] { function = plpgsql_compile_inline(preprocessed.text.data()); },
-                            [&] { return convert_program(*function); });
+    program = run_parser<Program>(
+        [&] { compile_function(preprocessed.text.c_str(), signature, qualifiers, function); },
+        [&] { return convert_program(function, signature, static_cast<int>(qualifiers.size())); });
   });
+  library_function = nullptr;
   return program;
 }
 
 }  // namespace
 
-Result<Program> parse_program(std::string_view text) {
+Result<Program> parse_program(std::string_view text, const Signature& signature) {
   if (text.size() > kMaxProgramBytes) {
     return make_error(ErrorCode::kStatementTooComplex,
                       "the PL/pgSQL program has {} bytes, but the limit is {}", text.size(),
@@ -103,7 +164,7 @@ Result<Program> parse_program(std::string_view text) {
   }
   Result<Program> program;
   call_in_background_if(text.size() > kMaxForegroundTextBytes,
-                        [&] { program = parse_on_current_thread(text); });
+                        [&] { program = parse_on_current_thread(text, signature); });
   // The position is in text, and not in the client's statement.
   if (!program) program.error()->position = 0;
   return program;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "sql/parser/ast.h"
+#include "sql/parser/routine_ast.h"
 
 namespace quorate::ast {
 
@@ -27,15 +28,23 @@ struct DropRoles {
 
 // GRANT or REVOKE.
 struct ChangePrivileges {
-  enum class Target : std::uint8_t { kTables, kSequences, kNamespaces };
+  enum class Target : std::uint8_t {
+    kTables,
+    kSequences,
+    kNamespaces,
+    kFunctions,
+    kProcedures,
+    kRoutines
+  };
   bool is_grant = true;
   // In lower case. Empty for ALL PRIVILEGES.
   std::vector<std::string> privilege_names;
   Target target = Target::kTables;
   std::vector<QualifiedName> relations;
-  // Those of ON SCHEMA, ALL TABLES IN SCHEMA or ALL SEQUENCES IN SCHEMA.
+  // Those of ON SCHEMA, or of ALL ... IN SCHEMA.
   std::vector<std::string> namespace_names;
   std::vector<std::string> role_names;
+  std::vector<RoutineName> routines;
 };
 
 // ALTER ... OWNER TO.

@@ -42,8 +42,11 @@ struct NodeEquivalence {
            left.function->has_c_collation == right.function->has_c_collation &&
            left.function->result_type == right.function->result_type;
   }
-  bool operator()(SystemCall left, SystemCall right) const {
-    return left.function == right.function;
+  bool operator()(const SystemCall& left, const SystemCall& right) const {
+    const auto& left_routine = left.function->routine;
+    const auto& right_routine = right.function->routine;
+    return left_routine && right_routine ? left_routine->id == right_routine->id
+                                         : left.function == right.function;
   }
   bool operator()(Comparison left, Comparison right) const { return left == right; }
   bool operator()(const ArrayComparison& left, const ArrayComparison& right) const {

@@ -58,6 +58,8 @@ struct FunctionCall {
 
 struct SystemCall {
   const SystemFunction* function = nullptr;
+  // Null for a built-in function.
+  std::shared_ptr<const SystemFunction> owner{};
 };
 
 // Each value is the set of orderings that satisfy the operator: less 1, equal 2, greater 4.

@@ -100,6 +100,7 @@ struct ValuesScan {
   std::vector<std::vector<Expression>> rows;
 };
 
+// For a routine, function has no generator, and the only argument is the SystemCall.
 struct SetFunctionCall {
   std::string name;
   SetFunction function;

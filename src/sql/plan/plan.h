@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -76,6 +77,13 @@ struct Plan {
   // Modifies, locks rows or calls a SystemFunction that writes.
   bool is_writing = false;
   bool calls_setval = false;
+  // The statement is a CALL. Each of its columns is assigned to the parameter at this index, if its
+  // argument is one.
+  std::optional<std::vector<std::optional<std::uint32_t>>> call_outputs;
+  bool calls_volatile_routine = false;
+  // Includes an immutable one.
+  bool calls_stable_routine = false;
+  bool fires_before_triggers = false;
   // Planning can take too long for the event loop.
   bool is_large = false;
   std::vector<RelationAccess> accesses;
@@ -88,6 +96,13 @@ struct Plan {
   std::vector<plan::SlotRange> derived_table_slots;
   std::uint32_t slot_count = 0;
   std::uint32_t cached_value_count = 0;
+
+  // Returns whether other statements can write while this one runs.
+  [[nodiscard]] bool has_nested_writes() const {
+    return calls_volatile_routine || fires_before_triggers;
+  }
+  // Returns whether anything reads at the snapshot of this statement.
+  [[nodiscard]] bool uses_snapshot() const { return !accesses.empty() || calls_stable_routine; }
 };
 
 }  // namespace quorate

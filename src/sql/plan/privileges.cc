@@ -7,8 +7,8 @@ namespace quorate {
 namespace {
 
 // In the order of Privilege.
-constexpr std::array<std::string_view, 6> kPrivilegeNames = {"insert", "select",   "update",
-                                                             "delete", "truncate", "usage"};
+constexpr std::array<std::string_view, 7> kPrivilegeNames = {
+    "insert", "select", "update", "delete", "truncate", "usage", "execute"};
 
 bool has_grant(const RoleSchema* role, Grant grant) {
   return role != nullptr && std::ranges::binary_search(role->grants, grant);
@@ -63,6 +63,8 @@ bool is_superuser(const Catalog& catalog, ObjectId role_id) {
 
 bool is_granted_to_public(const Catalog& catalog, Grant grant) {
   if (grant.relation_id < kFirstUserObjectId) return grant.privilege == Privilege::kSelect;
+  if (const auto* routine = catalog.find_object<RoutineSchema>(grant.relation_id))
+    return routine->is_public;
   return has_grant(catalog.find_role(kPublicRoleName), grant);
 }
 
@@ -86,7 +88,8 @@ Result<void> check_privilege(const StatementContext& context, Grant grant) {
       object == nullptr ? std::to_string(grant.relation_id)
                         : std::visit([](const auto& schema) { return schema.name; }, *object);
   return make_error(ErrorCode::kInsufficientPrivilege,
-                    R"(permission denied for relation {}: role "{}" lacks the {} privilege)", name,
+                    R"(permission denied for {} {}: role "{}" lacks the {} privilege)",
+                    grant.privilege == Privilege::kExecute ? "routine" : "relation", name,
                     context.user_name, get_privilege_name(grant.privilege));
 }
 

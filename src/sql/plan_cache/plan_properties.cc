@@ -115,11 +115,6 @@ bool calls_volatile_system_function(const Plan& plan) {
                                [](const SystemFunction& function) { return function.is_volatile; });
 }
 
-bool calls_modifying_function(const Plan& plan) {
-  return calls_system_function(
-      plan, [](const SystemFunction& function) { return function.is_modifying; });
-}
-
 bool calls_current_setting(const Plan& plan) {
   return calls_system_function(plan, is_current_setting);
 }

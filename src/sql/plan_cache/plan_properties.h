@@ -11,9 +11,6 @@ namespace quorate {
 // Such a function can have a side effect, as nextval, set_config and pg_advisory_lock do.
 [[nodiscard]] bool calls_volatile_system_function(const Plan& plan);
 
-// See SystemFunction::is_modifying.
-[[nodiscard]] bool calls_modifying_function(const Plan& plan);
-
 [[nodiscard]] bool calls_current_setting(const Plan& plan);
 
 // The settings on which the values of expressions can depend.

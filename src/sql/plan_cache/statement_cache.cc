@@ -33,12 +33,10 @@ bool is_writing(const ast::Query& query) {
 StatementEffect get_plan_effect(const CachedPlan& cached) {
   using enum StatementEffect;
   const Plan& plan = *cached.plan;
+  if (plan.calls_volatile_routine && plan.explain_mode != ExplainMode::kPlan) return kWrite;
   if (cached.kind == StatementKind::kRead)
     return assigns_transaction_id(plan) ? kSideEffect : kRead;
-  return cached.kind == StatementKind::kLocking || plan.is_modifying ||
-                 calls_modifying_function(plan)
-             ? kWrite
-             : kSideEffect;
+  return cached.kind == StatementKind::kLocking || plan.is_modifying ? kWrite : kSideEffect;
 }
 
 StatementEffect classify_utility(const ast::UtilityStatement& statement) {
@@ -113,7 +111,9 @@ Result<std::shared_ptr<ParsedStatement>> parse_statement(
 }  // namespace
 
 StatementKind classify_plan(const Plan& plan) {
-  if (!plan.is_writing || plan.explain_mode == ExplainMode::kPlan) return StatementKind::kRead;
+  // After a write, READ COMMITTED keeps the snapshot for as long as a scan is open.
+  const bool is_writing = plan.is_writing || (plan.calls_volatile_routine && plan.uses_snapshot());
+  if (!is_writing || plan.explain_mode == ExplainMode::kPlan) return StatementKind::kRead;
   bool has_lock = false;
   const auto find_lock = [&](const plan::Query& query) {
     plan::visit_nodes(query.root, [&](const plan::Node& node) {
@@ -183,6 +183,16 @@ bool ParsedStatement::has_plan() const {
   return syntax_ && (std::holds_alternative<ast::QueryPointer>(syntax_->body) ||
                      std::holds_alternative<ast::Explain>(syntax_->body) ||
                      find_utility<ast::DeclareCursor>() != nullptr);
+}
+
+bool ParsedStatement::is_call() const {
+  const auto* query = syntax_ ? std::get_if<ast::QueryPointer>(&syntax_->body) : nullptr;
+  const auto* select = query == nullptr ? nullptr : std::get_if<ast::Select>(&(*query)->body);
+  if (select == nullptr || select->from.empty()) return false;
+  const auto* function = std::get_if<ast::TableFunction>(&select->from.front().source);
+  const auto* call =
+      function == nullptr ? nullptr : std::get_if<ast::FunctionCall>(&function->calls.front().node);
+  return call != nullptr && call->is_procedure;
 }
 
 const ast::Query* ParsedStatement::find_parameterized_table_query() const {

@@ -109,6 +109,8 @@ class ParsedStatement {
 
   // True for queries, EXPLAIN and DECLARE CURSOR.
   [[nodiscard]] bool has_plan() const;
+  // A CALL is a query.
+  [[nodiscard]] bool is_call() const;
 
   // Returns the query of a CREATE TABLE AS that might have parameters, or nullptr.
   [[nodiscard]] const ast::Query* find_parameterized_table_query() const;

@@ -96,7 +96,7 @@ class ExpressionFormatter {
     return fmt::format("({} {} {})", operands[0], call.name, operands[1]);
   }
 
-  static std::string format(plan::SystemCall call, Type /*type*/, const Strings& operands) {
+  static std::string format(const plan::SystemCall& call, Type /*type*/, const Strings& operands) {
     return format_call(call.function->name, operands);
   }
 

@@ -30,7 +30,7 @@ bool can_rescan_row(const plan::TableScan& scan, const std::vector<bool>& column
 
 // Returns whether a stable function can change its result while the bound plan runs.
 bool changes_settings(const Plan& plan) {
-  bool has_call = false;
+  bool has_call = plan.calls_volatile_routine;
   const auto inspect_expression = [&](const plan::Expression& expression) {
     has_call |= contains_expression(expression, [](const plan::Expression& part) {
       const auto* call = part.get_if<plan::SystemCall>();
@@ -76,7 +76,8 @@ class StatementPlanner {
     });
     if (!plan_.is_modifying) return;
     // All writes are deferred or none, which keeps their order for the foreign key actions.
-    bool is_deferred = false;
+    // A stable routine could read any table.
+    bool is_deferred = plan_.calls_stable_routine;
     visit_planned_nodes([&](Node& node) {
       if (const auto* modify = node.get_if<Modify>()) is_deferred |= must_defer(*modify, node);
     });

@@ -1,7 +1,6 @@
 #include "sql/plpgsql/interpreter.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/strings/ascii.h>
 
 #include <algorithm>
 #include <ranges>
@@ -15,8 +14,6 @@
 namespace quorate::plpgsql {
 namespace {
 
-constexpr std::string_view kContextPrefix = "PL/pgSQL function inline_code_block line ";
-
 // The EXIT, CONTINUE or RETURN that is leaving the current statement, or null.
 using PendingJump = const Jump*;
 
@@ -24,21 +21,34 @@ TypedValue make_text(std::string_view text) {
   return {Value::from_string(text), {TypeId::kText}};
 }
 
-std::string normalize_keyword(std::string text) {
-  absl::StripAsciiWhitespace(&text);
-  return absl::AsciiStrToLower(text);
-}
+// The rows of a query that has run to its end.
+struct StoredRows {
+  explicit StoredRows(const MemoryLimits& memory_limits) : limits(memory_limits) {}
+
+  [[nodiscard]] std::size_t get_row_count() const { return rows ? rows->get_row_count() : 0; }
+
+  MemoryLimits limits;
+  MemoryAccount memory{limits};
+  // Null if there is no row.
+  std::unique_ptr<RowStore> rows;
+  Columns columns;
+};
 
 class Interpreter {
  public:
-  Interpreter(SessionContext& context, const Program& program)
-      : context_(context), program_(program) {}
+  Interpreter(SessionContext& context, CompiledProgram& compiled, Variables& variables,
+              ResultBuilder& result)
+      : context_(context),
+        program_(compiled.program),
+        variables_(variables),
+        result_(result),
+        sql_(context, compiled, variables) {}
 
-  Result<void> run_program() {
-    variables_.declare_scalar(program_.found_variable, {TypeId::kBool});
-    TRY(set_found(false));
+  Result<std::optional<TypedValue>> run_program() {
+    TRY(variables_.define_variable(program_.found_variable,
+                                   {Value::from_bool(false), {TypeId::kBool}}));
     TRY(execute_statement(program_.body));
-    return {};
+    return std::move(returned_value_);
   }
 
  private:
@@ -49,9 +59,12 @@ class Interpreter {
     Error& error = result.error();
     // The position is in the nested statement, whose text the client does not have.
     error->position = 0;
-    if (error->context.find(kContextPrefix) == std::string::npos) {
-      error->context += fmt::format("{}{}{}", error->context.empty() ? "" : "\n", kContextPrefix,
-                                    statement.line_number);
+    if (!std::exchange(has_located_error_, true)) {
+      if (!error->context.empty()) error->context += '\n';
+      error->context += statement.line_number == 0
+                            ? fmt::format(R"(SQL function "{}")", program_.signature.name)
+                            : fmt::format("PL/pgSQL function {} line {}", program_.signature.name,
+                                          statement.line_number);
     }
     return result;
   }
@@ -67,11 +80,6 @@ class Interpreter {
   Result<void> set_found(bool is_found) {
     return variables_.assign_value({.variable = program_.found_variable},
                                    {Value::from_bool(is_found), {TypeId::kBool}});
-  }
-
-  Result<void> define_scalar(VariableIndex index, const TypedValue& value) {
-    variables_.declare_scalar(index, value.type);
-    return variables_.assign_value({.variable = index}, value);
   }
 
   // --- Declarations ---
@@ -92,14 +100,11 @@ class Interpreter {
       if (column != columns->end()) return column->type;
     } else if (reference != nullptr) {
       for (const VariableIndex index : std::views::reverse(visible_variables_)) {
-        const Variable& variable = variables_.get_variable(index);
-        if (program_.variables[index].name == reference->column &&
-            variable.kind == Variable::Kind::kScalar) {
-          return variable.columns->front().type;
-        }
+        if (program_.variables[index].name == reference->column)
+          return TRY(variables_.get_value(index)).type;
       }
     }
-    return make_error(ErrorCode::kSyntaxError, "{}%TYPE names no scalar variable or column", name);
+    return make_error(ErrorCode::kSyntaxError, "{}%TYPE names no variable or column", name);
   }
 
   Result<Type> resolve_type(std::string_view name) {
@@ -110,21 +115,31 @@ class Interpreter {
     return resolve_type_name(context_, cast->type);
   }
 
-  Result<void> declare_variable(VariableIndex index) {
-    const Declaration& declaration = program_.variables[index];
-    const std::string& text = declaration.type_name;
+  Result<Type> resolve_declared_type(const std::string& text) {
     const std::size_t separator = text.rfind('%');
     const std::string name = text.substr(0, separator);
     const std::string suffix =
-        separator == std::string::npos ? "" : normalize_keyword(text.substr(separator + 1));
-    if (normalize_keyword(text) == "record") {
-      variables_.declare_record(index, nullptr);
-    } else if (suffix == "rowtype") {
-      variables_.declare_record(index, TRY(get_table_columns(name)));
-    } else {
-      variables_.declare_scalar(
-          index, TRY(suffix == "type" ? resolve_copied_type(name) : resolve_type(text)));
+        separator == std::string::npos ? "" : normalize_word(text.substr(separator + 1));
+    if (suffix == "type") return resolve_copied_type(name);
+    Result<Type> type = resolve_type(name);
+    if (suffix != "rowtype" || (type && is_composite_type(type->id))) return type;
+    TRY(get_table_columns(name));
+    return make_error(ErrorCode::kFeatureNotSupported, "%ROWTYPE of {} is not supported", name);
+  }
+
+  Result<void> declare_variable(VariableIndex index) {
+    const Declaration& declaration = program_.variables[index];
+    const std::shared_ptr<TypeCache> cache = variables_.get_type_cache();
+    auto entry = cache->declared_types.find(index);
+    // variable%TYPE can name a polymorphic parameter.
+    const std::string& name = declaration.type_name;
+    if (entry == cache->declared_types.end() ||
+        (program_.signature.is_polymorphic && name.find('%') != std::string::npos)) {
+      entry = cache->declared_types
+                  .insert_or_assign(index, TRY(resolve_declared_type(declaration.type_name)))
+                  .first;
     }
+    TRY(variables_.declare_variable(index, entry->second));
     visible_variables_.push_back(index);
     if (!declaration.default_value) {
       // A domain can forbid NULL.
@@ -165,8 +180,9 @@ class Interpreter {
       return handles_error(candidate, fields.code);
     });
     if (handler == block.handlers.end()) return Failure(std::move(*error));
-    TRY(define_scalar(block.code_variable, make_text(get_sqlstate(fields.code))));
-    TRY(define_scalar(block.message_variable, make_text(fields.message)));
+    has_located_error_ = false;
+    TRY(variables_.define_variable(block.code_variable, make_text(get_sqlstate(fields.code))));
+    TRY(variables_.define_variable(block.message_variable, make_text(fields.message)));
     const absl::Cleanup restore_error = [this, outer = std::exchange(handled_error_, &fields)] {
       handled_error_ = outer;
     };
@@ -175,7 +191,8 @@ class Interpreter {
 
   Result<PendingJump> execute_body(const Conditional& conditional) {
     if (const std::optional<Assignment>& subject = conditional.subject) {
-      TRY(define_scalar(subject->target.variable, TRY(sql_.evaluate_value(subject->value))));
+      TRY(variables_.define_variable(subject->target.variable,
+                                     TRY(sql_.evaluate_value(subject->value))));
     }
     for (const Branch& branch : conditional.branches) {
       if (TRY(sql_.evaluate_condition(branch.condition))) return execute_statements(branch.body);
@@ -231,7 +248,7 @@ class Interpreter {
       return make_error(ErrorCode::kInvalidParameterValue,
                         "the step of FOR is {}, but must be positive", step);
     }
-    variables_.declare_scalar(range.variable, {TypeId::kInt4});
+    TRY(variables_.declare_variable(range.variable, {TypeId::kInt4}));
     return run_iterations(loop, [&](std::size_t count) -> Result<bool> {
       const std::int64_t value =
           first + (static_cast<std::int64_t>(count) * (range.is_reversed ? -step : step));
@@ -242,25 +259,27 @@ class Interpreter {
     });
   }
 
+  Result<void> store_rows(const Query& query, bool needs_all_rows, StoredRows& output) {
+    output.columns = TRY(sql_.execute_query(query, [&](std::span<const Value> row) -> Result<bool> {
+                       if (!output.rows)
+                         output.rows = std::make_unique<RowStore>(output.memory, row.size());
+                       TRY(output.rows->append_row(row));
+                       return needs_all_rows;
+                     })).columns;
+    return {};
+  }
+
   // The rows are computed first, so that the query does not see the writes of the body.
   Result<PendingJump> execute_loop(const Loop& loop, const QueryRows& source) {
-    const MemoryLimits limits = context_.get_memory_limits(MemoryUse::kQuery);
-    MemoryAccount memory(limits);
-    std::unique_ptr<RowStore> rows;
-    const NestedResult result =
-        TRY(sql_.execute_query(source.query, [&](std::span<const Value> row) -> Result<bool> {
-          if (!rows) rows = std::make_unique<RowStore>(memory, row.size());
-          TRY(rows->append_row(row));
-          return true;
-        }));
-    if (!result.columns) {
+    StoredRows stored(context_.get_memory_limits(MemoryUse::kQuery));
+    TRY(store_rows(source.query, /*needs_all_rows=*/true, stored));
+    if (!stored.columns) {
       return make_error(ErrorCode{pack_sqlstate("42P11")}, "the statement of FOR returns no rows");
     }
-    TRY(variables_.assign_row(source.targets, result.columns,
-                              rows ? TRY(rows->read_row(0)) : std::span<const Value>()));
+    if (!stored.rows) TRY(variables_.assign_row(source.targets, stored.columns, {}));
     return run_iterations(loop, [&](std::size_t count) -> Result<bool> {
-      if (!rows || count == rows->get_row_count()) return false;
-      TRY(variables_.assign_row(source.targets, result.columns, TRY(rows->read_row(count))));
+      if (count == stored.get_row_count()) return false;
+      TRY(variables_.assign_row(source.targets, stored.columns, TRY(stored.rows->read_row(count))));
       return true;
     });
   }
@@ -280,6 +299,34 @@ class Interpreter {
   }
 
   // --- Simple statements ---
+
+  Result<PendingJump> execute_body(const Return& statement) {
+    static const Jump kReturn;
+    std::optional<TypedValue> value;
+    if (statement.variable) value = TRY(variables_.get_value(*statement.variable));
+    if (statement.value) value = TRY(sql_.evaluate_value(*statement.value));
+    if (statement.is_next) {
+      TRY(value ? result_.add_value(*value) : result_.add_outputs());
+      return nullptr;
+    }
+    returned_value_ = std::move(value);
+    return &kReturn;
+  }
+
+  Result<PendingJump> execute_body(const ReturnQuery& statement) {
+    StoredRows stored(context_.get_memory_limits(MemoryUse::kQuery));
+    TRY(store_rows(statement.query, program_.signature.returns_set, stored));
+    if (!stored.columns)
+      return make_error(ErrorCode::kSyntaxError, "the statement to return has no rows");
+    TRY(result_.check_columns(*stored.columns));
+    row_count_ = stored.get_row_count();
+    for (std::size_t index = 0; index < row_count_; ++index) {
+      TRY(context_.nested->check_for_interrupt());
+      TRY(result_.add_row(*stored.columns, TRY(stored.rows->read_row(index))));
+    }
+    TRY(set_found(row_count_ > 0));
+    return nullptr;
+  }
 
   Result<PendingJump> execute_body(const Assignment& assignment) {
     TRY(variables_.assign_value(assignment.target, TRY(sql_.evaluate_value(assignment.value))));
@@ -315,10 +362,13 @@ class Interpreter {
 
   Result<PendingJump> execute_body(const Raise& raise) {
     if (raise.condition_name.empty() && !raise.format && raise.options.empty()) {
+      has_located_error_ = handled_error_ != nullptr;
       return Failure(Error(*TRY(get_handled_error())));
     }
     ErrorFields report = TRY(build_report(raise, sql_));
     if (raise.level == Raise::Level::kException) return Failure(Error(std::move(report)));
+    // The client has received the notices of the first execution.
+    if (context_.transaction_state.execution.kind == ExecutionKind::kReplay) return nullptr;
     TRY(context_.sink.flush_if_full());
     static_assert(static_cast<NoticeSeverity>(Raise::Level::kWarning) == NoticeSeverity::kWarning);
     context_.add_notice(static_cast<NoticeSeverity>(raise.level), report);
@@ -350,10 +400,14 @@ class Interpreter {
 
   SessionContext& context_;
   const Program& program_;
-  Variables variables_{context_, program_};
-  SqlRunner sql_{context_, program_, variables_};
+  Variables& variables_;
+  ResultBuilder& result_;
+  SqlRunner sql_;
+  std::optional<TypedValue> returned_value_;
   // Those of the enclosing blocks, in the order of their declarations.
-  std::vector<VariableIndex> visible_variables_;
+  std::vector<VariableIndex> visible_variables_ = program_.parameter_variables;
+  // The context of the error that is leaving the program names its line.
+  bool has_located_error_ = false;
   // That of the innermost running handler.
   const ErrorFields* handled_error_ = nullptr;
   // Of the last Command.
@@ -363,8 +417,19 @@ class Interpreter {
 }  // namespace
 
 Result<void> execute_program(std::string_view text, SessionContext& context) {
-  const Program program = TRY(parse_program(text));
-  return Interpreter(context, program).run_program();
+  CompiledProgram compiled{.program = TRY(parse_program(text))};
+  Variables variables(context, compiled.program, compiled.types);
+  const RoutineCall call{.result_type = {TypeId::kVoid}};
+  ResultBuilder result(variables, call, /*rows=*/nullptr, /*converts_columns=*/false);
+  // The types of variables need a catalog.
+  TRY(context.nested->check_for_interrupt());
+  TRY(run_program(context, compiled, variables, result));
+  return {};
+}
+
+Result<std::optional<TypedValue>> run_program(SessionContext& context, CompiledProgram& compiled,
+                                              Variables& variables, ResultBuilder& result) {
+  return Interpreter(context, compiled, variables, result).run_program();
 }
 
 }  // namespace quorate::plpgsql

@@ -1,11 +1,14 @@
 #include "sql/plpgsql/sql_runner.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
 
+#include "sql/evaluator/evaluator.h"
 #include "sql/parser/preprocessor.h"
+#include "sql/plan_cache/plan_properties.h"
 #include "types/wire_format.h"
 
 namespace quorate::plpgsql {
@@ -60,30 +63,55 @@ bool accepts_variables(const ParsedStatement& statement) {
          (definition != nullptr && std::holds_alternative<ast::CreateTableAs>(definition->body));
 }
 
-// The binder would look for a table of that name.
-Result<void> reject_record_expansion(const Sql& sql, const NamedParameters& names) {
-  for (const NamedParameter& entry : names.entries) {
-    if (entry.kind != NamedParameter::Kind::kValue &&
-        sql.text.find(entry.name + ".*") != std::string::npos) {
-      return make_error(ErrorCode::kFeatureNotSupported,
-                        "the expansion {}.* of a record is not supported", entry.name);
-    }
-  }
-  return {};
+// Returns whether plan only computes one value, without a side effect.
+bool is_plain_expression(const Plan& plan) {
+  const auto* values = plan.query.root.get_if<plan::ValuesScan>();
+  return values != nullptr && values->slots.empty() && values->rows.size() == 1 &&
+         plan.query.outputs.size() == 1 && plan.subqueries.empty() && !plan.calls_stable_routine &&
+         !plan.is_writing && !calls_volatile_system_function(plan) && !assigns_transaction_id(plan);
 }
 
 }  // namespace
 
+struct BoundSql {
+  // What a parameter takes of its variable.
+  struct Source {
+    enum class Part : std::uint8_t { kField, kNullFlag, kWholeValue };
+    VariableIndex variable = 0;
+    std::size_t field_index = 0;
+    Part part = Part::kField;
+  };
+
+  std::shared_ptr<ParsedStatement> statement;
+  NamedParameters names;
+  bool accepts_variables = false;
+  std::vector<Source> parameters;
+  // The columns that the named variables had. Other ones need another plan.
+  std::vector<std::tuple<VariableIndex, Columns, TypeId>> dependencies;
+  // Of the last execution.
+  std::shared_ptr<PreparedStatement> prepared;
+  std::shared_ptr<CachedPlan> plan;
+  bool is_plain_expression = false;
+};
+
 Result<NestedResult> SqlRunner::execute_query(const Query& query, RowConsumer consume_row) {
   return query.is_dynamic ? execute_dynamic_query(query, consume_row)
-                          : execute_sql(query.sql, consume_row);
+                          : execute_bound_sql(*TRY(get_bound_sql(query.sql)), consume_row);
 }
 
 Result<TypedValue> SqlRunner::evaluate_value(const Sql& expression) {
+  const std::shared_ptr<BoundSql> bound = TRY(get_bound_sql(expression));
+  if (const std::shared_ptr<const plan::Expression> plain = find_expression(*bound)) {
+    TRY(load_parameters(*bound));
+    if (std::exchange(frame_.context, &context_) == nullptr)
+      frame_.memory_limits = context_.get_memory_limits(MemoryUse::kQuery);
+    const Type type = bound->plan->plan->columns.front().type;
+    return TypedValue{TRY(evaluate_expression(frame_, *plain)), type};
+  }
   Value value;
   std::size_t row_count = 0;
   const NestedResult result =
-      TRY(execute_sql(expression, [&](std::span<const Value> row) -> Result<bool> {
+      TRY(execute_bound_sql(*bound, [&](std::span<const Value> row) -> Result<bool> {
         if (!row.empty()) value = row.front();
         return ++row_count == 1;
       }));
@@ -113,20 +141,91 @@ Result<std::optional<std::string>> SqlRunner::evaluate_text(const Sql& expressio
   return text;
 }
 
-Result<NestedResult> SqlRunner::execute_sql(const Sql& sql, RowConsumer consume_row) {
-  if (bound_statements_.size() > kMaxBoundStatementCount) bound_statements_.clear();
-  BoundSql& bound = bound_statements_[&sql];
-  if (!is_current(bound)) bound = TRY(bind_sql(sql));
-  ParameterValues parameters;
-  for (const auto& [variable, field_index] : bound.parameters) {
-    parameters.push_back(variables_.get_variable(variable).values[field_index]);
+Result<std::shared_ptr<BoundSql>> SqlRunner::get_bound_sql(const Sql& sql) {
+  auto& statements = compiled_.bound_statements;
+  if (const auto entry = statements.find(&sql);
+      entry != statements.end() && is_current(*entry->second)) {
+    return entry->second;
   }
-  Result<NestedResult> result =
-      context_.nested->execute_statement({bound.statement, parameters, &bound.names}, consume_row);
-  if (!result && result.error()->code == ErrorCode::kUndefinedTable) {
-    TRY(reject_record_expansion(sql, bound.names));
+  auto bound = std::make_shared<BoundSql>(TRY(bind_sql(sql)));
+  if (statements.size() > kMaxBoundStatementCount) statements.clear();
+  return statements[&sql] = std::move(bound);
+}
+
+Result<void> SqlRunner::load_parameters(const BoundSql& bound) {
+  using enum BoundSql::Source::Part;
+  frame_.parameters.clear();
+  for (const auto& [index, field_index, part] : bound.parameters) {
+    const Variable& variable = variables_.get_variable(index);
+    if (part == kWholeValue) {
+      frame_.parameters.push_back(TRY(variables_.get_value(index)).value);
+    } else {
+      frame_.parameters.push_back(part == kField ? variable.values[field_index]
+                                                 : Value::from_bool(variable.is_null_row));
+    }
   }
-  return result;
+  return {};
+}
+
+std::shared_ptr<const plan::Expression> SqlRunner::find_expression(const BoundSql& bound) const {
+  if (!bound.is_plain_expression || bound.plan->catalog.get() != context_.catalog ||
+      bound.plan->search_path != context_.get_session_search_path() ||
+      context_.needs_replay_entry()) {
+    return nullptr;
+  }
+  return {bound.plan, &bound.plan->plan->query.outputs.front()};
+}
+
+Result<std::shared_ptr<const Plan>> SqlRunner::plan_sql(const Sql& sql) {
+  const BoundSql bound = TRY(bind_sql(sql));
+  if (!bound.statement->is_query()) return nullptr;
+  const NamedParameters*& names = context_.statement->named_parameters;
+  const absl::Cleanup restore_names = [&names, old_names = std::exchange(names, &bound.names)] {
+    names = old_names;
+  };
+  return TRY(bound.statement->get_plan(context_, context_.get_catalog()))->plan;
+}
+
+Result<NestedResult> SqlRunner::execute_bound_sql(BoundSql& bound, RowConsumer consume_row) {
+  TRY(load_parameters(bound));
+  const bool assigns_outputs = program_.assigns_call_outputs && bound.statement->is_call();
+  std::vector<Value> outputs;
+  const auto keep_row = [&](std::span<const Value> row) -> Result<bool> {
+    outputs.assign(row.begin(), row.end());
+    return true;
+  };
+  NestedResult result = TRY(context_.nested->execute_statement(
+      {bound.statement, frame_.parameters, bound.accepts_variables ? &bound.names : nullptr},
+      assigns_outputs ? RowConsumer(keep_row) : consume_row));
+  bound.prepared = std::move(result.prepared);
+  if (bound.plan != result.plan) {
+    bound.plan = result.plan;
+    bound.is_plain_expression =
+        result.plan->is_shareable && is_plain_expression(*result.plan->plan);
+  }
+  if (!assigns_outputs) return result;
+  TRY(assign_outputs(bound, *result.plan->plan, outputs));
+  return NestedResult();
+}
+
+Result<void> SqlRunner::assign_outputs(const BoundSql& bound, const Plan& plan,
+                                       std::span<const Value> row) {
+  for (std::size_t index = 0; plan.call_outputs && index < row.size(); ++index) {
+    const std::optional<std::uint32_t> parameter_index = (*plan.call_outputs)[index];
+    if (!parameter_index) {
+      return make_error(ErrorCode::kSyntaxError,
+                        R"(the argument for output parameter "{}" is not a scalar variable)",
+                        plan.columns[index].name);
+    }
+    const BoundSql::Source& source = bound.parameters[*parameter_index];
+    Target target{.variable = source.variable};
+    if (source.part == BoundSql::Source::Part::kField) {
+      target.field_name =
+          (*variables_.get_variable(source.variable).columns)[source.field_index].name;
+    }
+    TRY(variables_.assign_value(target, {row[index], plan.columns[index].type}));
+  }
+  return {};
 }
 
 Result<NestedResult> SqlRunner::execute_dynamic_query(const Query& query, RowConsumer consume_row) {
@@ -155,7 +254,7 @@ Result<NestedResult> SqlRunner::execute_dynamic_query(const Query& query, RowCon
   return result;
 }
 
-Result<SqlRunner::BoundSql> SqlRunner::bind_sql(const Sql& sql) const {
+Result<BoundSql> SqlRunner::bind_sql(const Sql& sql) const {
   using enum NamedParameter::Kind;
   BoundSql bound{.names = {.conflict_policy = program_.conflict_policy}};
   std::vector<NamedParameter>& entries = bound.names.entries;
@@ -163,10 +262,13 @@ Result<SqlRunner::BoundSql> SqlRunner::bind_sql(const Sql& sql) const {
   const WordSet words(sql.text);
   const auto add_variable = [&](VariableIndex index, const std::string& name) {
     const Variable& variable = variables_.get_variable(index);
-    bound.dependencies.emplace_back(index, variable.columns);
+    bound.dependencies.emplace_back(index, variable.columns, variable.row_type);
     NamedParameter entry{.name = name,
                          .number = static_cast<int>(types.size()) + 1,
-                         .has_fields = variable.has_fields()};
+                         .has_fields = variable.has_fields(),
+                         .row_type = variable.row_type};
+    if (program_.signature.is_trigger && index == program_.parameter_variables.back())
+      bound.names.trigger_arguments_number = entry.number;
     if (variable.kind != Variable::Kind::kScalar)
       entry.kind = variable.columns ? kRecord : kUnassignedRecord;
     for (std::size_t field_index = 0; field_index < variable.values.size(); ++field_index) {
@@ -176,8 +278,20 @@ Result<SqlRunner::BoundSql> SqlRunner::bind_sql(const Sql& sql) const {
       types.push_back(field.type.get_base_type());
       entry.field_names.push_back(field.name);
     }
+    if (variable.kind == Variable::Kind::kRow) {
+      bound.parameters.push_back({index, 0, BoundSql::Source::Part::kNullFlag});
+      types.push_back({TypeId::kBool});
+    }
     entries.push_back(std::move(entry));
   };
+  for (const VariableIndex index : program_.numbered_variables) {
+    if (sql.text.find('$') == std::string::npos) break;
+    const Variable& variable = variables_.get_variable(index);
+    bound.dependencies.emplace_back(index, variable.columns, variable.row_type);
+    bound.parameters.push_back({index, 0, BoundSql::Source::Part::kWholeValue});
+    types.push_back(TRY(variables_.get_value(index)).type.get_base_type());
+    ++bound.names.argument_count;
+  }
   std::size_t block_start = 0;
   for (std::optional<std::size_t> index = sql.scope_index; index;) {
     const ScopeEntry& entry = program_.scope_entries[*index];
@@ -195,15 +309,16 @@ Result<SqlRunner::BoundSql> SqlRunner::bind_sql(const Sql& sql) const {
   bound.statement =
       std::make_shared<ParsedStatement>(std::make_shared<const std::string>(sql.text),
                                         std::move(statements.front()), std::move(types));
-  if (!accepts_variables(*bound.statement)) entries.clear();
+  bound.accepts_variables = accepts_variables(*bound.statement);
   return bound;
 }
 
 bool SqlRunner::is_current(const BoundSql& bound) const {
-  return bound.statement && std::ranges::all_of(bound.dependencies, [&](const auto& dependency) {
-           return have_same_fields(variables_.get_variable(dependency.first).columns,
-                                   dependency.second);
-         });
+  return std::ranges::all_of(bound.dependencies, [&](const auto& dependency) {
+    const auto& [index, columns, row_type] = dependency;
+    const Variable& variable = variables_.get_variable(index);
+    return variable.row_type == row_type && have_same_fields(variable.columns, columns);
+  });
 }
 
 }  // namespace quorate::plpgsql

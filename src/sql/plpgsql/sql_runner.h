@@ -1,13 +1,25 @@
 #pragma once
 
-#include <map>
+#include <absl/container/flat_hash_map.h>
+
 #include <string>
 #include <utility>
 #include <vector>
 
+#include "sql/evaluator/expression_frame.h"
 #include "sql/plpgsql/variables.h"
 
 namespace quorate::plpgsql {
+
+// A statement of a program, for variables of certain types.
+struct BoundSql;
+
+// A program with what its runs have bound. The sessions of one thread share that of a routine.
+struct CompiledProgram {
+  Program program;
+  std::shared_ptr<TypeCache> types;
+  absl::flat_hash_map<const Sql*, std::shared_ptr<BoundSql>> bound_statements;
+};
 
 // Runs the expressions and SQL statements of a program as nested statements, with its variables as
 // their parameters.
@@ -15,9 +27,11 @@ class SqlRunner {
  public:
   using RowConsumer = NestedExecutor::RowConsumer;
 
-  SqlRunner(SessionContext& context, const Program& program, Variables& variables)
-      : context_(context), program_(program), variables_(variables) {}
+  SqlRunner(SessionContext& context, CompiledProgram& compiled, Variables& variables)
+      : context_(context), compiled_(compiled), variables_(variables) {}
 
+  // Returns the plan of a query without running it, or null for another statement.
+  Result<std::shared_ptr<const Plan>> plan_sql(const Sql& sql);
   Result<NestedResult> execute_query(const Query& query, RowConsumer consume_row);
 
   Result<TypedValue> evaluate_value(const Sql& expression);
@@ -28,29 +42,24 @@ class SqlRunner {
   Result<std::optional<std::string>> evaluate_text(const Sql& expression);
 
  private:
-  // A field of a variable that is a parameter.
-  struct FieldReference {
-    VariableIndex variable = 0;
-    std::size_t field_index = 0;
-  };
-
-  struct BoundSql {
-    std::shared_ptr<ParsedStatement> statement;
-    NamedParameters names;
-    std::vector<FieldReference> parameters;
-    // The columns that the named variables had. Other ones need another plan.
-    std::vector<std::pair<VariableIndex, Columns>> dependencies;
-  };
-
-  Result<NestedResult> execute_sql(const Sql& sql, RowConsumer consume_row);
+  Result<std::shared_ptr<BoundSql>> get_bound_sql(const Sql& sql);
+  Result<void> load_parameters(const BoundSql& bound);
+  // Returns the expression of a statement that needs no execution, or nullptr.
+  [[nodiscard]] std::shared_ptr<const plan::Expression> find_expression(
+      const BoundSql& bound) const;
+  Result<NestedResult> execute_bound_sql(BoundSql& bound, RowConsumer consume_row);
+  // Assigns the row of a CALL to the variables that were its arguments.
+  Result<void> assign_outputs(const BoundSql& bound, const Plan& plan, std::span<const Value> row);
   Result<NestedResult> execute_dynamic_query(const Query& query, RowConsumer consume_row);
   [[nodiscard]] Result<BoundSql> bind_sql(const Sql& sql) const;
   [[nodiscard]] bool is_current(const BoundSql& bound) const;
 
   SessionContext& context_;
-  const Program& program_;
+  CompiledProgram& compiled_;
+  const Program& program_ = compiled_.program;
   Variables& variables_;
-  std::map<const Sql*, BoundSql> bound_statements_;
+  // Holds the parameters of the current statement.
+  executor::ExpressionFrame frame_;
 };
 
 }  // namespace quorate::plpgsql

@@ -2,18 +2,113 @@
 
 #include <algorithm>
 
+#include "types/record.h"
 #include "types/wire_format.h"
 
 namespace quorate::plpgsql {
 
-void Variables::declare_scalar(VariableIndex index, Type type) {
-  reset_variable(index, Variable::Kind::kScalar,
-                 std::make_shared<std::vector<ResultColumn>>(1, ResultColumn{.type = type}));
+Result<Value> make_row_value(TypeId type, std::span<const ResultColumn> columns,
+                             std::span<const Value> row) {
+  std::vector<TypeId> types;
+  std::vector<Value> names;
+  for (const ResultColumn& column : columns) {
+    types.push_back(column.type.id);
+    if (type == TypeId::kRecord) names.push_back(Value::from_string(column.name));
+  }
+  if (type != TypeId::kRecord) return make_record(type, types, row);
+  return make_record(type, types, row, Value::from_array(std::move(names)));
 }
 
-void Variables::declare_record(VariableIndex index, Columns columns) {
-  const Variable::Kind kind = columns ? Variable::Kind::kRow : Variable::Kind::kRecord;
-  reset_variable(index, kind, std::move(columns));
+std::shared_ptr<TypeCache> Variables::get_type_cache() {
+  SearchPath search_path = context_.get_session_search_path();
+  if (!shared_cache_ || shared_cache_->catalog != context_.get_catalog() ||
+      shared_cache_->search_path != search_path) {
+    shared_cache_ = std::make_shared<TypeCache>(
+        TypeCache{.catalog = context_.get_catalog(), .search_path = std::move(search_path)});
+  }
+  return shared_cache_;
+}
+
+Result<Columns> Variables::get_columns(Type type) {
+  const std::shared_ptr<TypeCache> cache = get_type_cache();
+  for (const auto& [cached_type, columns] : cache->columns_by_type) {
+    if (cached_type == type) return columns;
+  }
+  auto columns = std::make_shared<std::vector<ResultColumn>>();
+  if (is_composite_type(type.id) && !type.is_domain()) {
+    for (RecordField& field : TRY(context_.evaluation.object_names->list_fields(type.id))) {
+      columns->push_back({std::move(field.name), field.type});
+    }
+  } else {
+    columns->push_back({.type = type});
+  }
+  return cache->columns_by_type.emplace_back(type, std::move(columns)).second;
+}
+
+Result<Columns> Variables::get_record_columns(const Value& record) {
+  const RecordView view(record);
+  const std::size_t field_count = view.get_fields().size();
+  if (view.get_type() != TypeId::kRecord) {
+    Columns columns = TRY(get_columns({view.get_type()}));
+    bool is_current = columns->size() == field_count;
+    for (std::size_t index = 0; is_current && index < field_count; ++index) {
+      is_current = (*columns)[index].type.id == view.get_field_type(index);
+    }
+    if (!is_current) return make_changed_record_error();
+    return columns;
+  }
+  auto columns = std::make_shared<std::vector<ResultColumn>>();
+  const Value& names = view.get_names();
+  for (std::size_t index = 0; index < field_count; ++index) {
+    columns->push_back({names.is_null() ? fmt::format("f{}", index + 1)
+                                        : std::string(names.get_array()[index].get_string()),
+                        {view.get_field_type(index)}});
+  }
+  return columns;
+}
+
+Result<void> Variables::declare_variable(VariableIndex index, Type type) {
+  using enum Variable::Kind;
+  const bool is_row = is_composite_type(type.id) && !type.is_domain();
+  if (type.id == TypeId::kRecord) {
+    reset_variable(index, kRecord, nullptr);
+  } else {
+    reset_variable(index, is_row ? kRow : kScalar, TRY(get_columns(type)));
+  }
+  variables_[index].row_type = is_row ? type.id : TypeId::kRecord;
+  return {};
+}
+
+Result<void> Variables::define_variable(VariableIndex index, const TypedValue& value) {
+  TRY(declare_variable(index, value.type));
+  return assign_value({.variable = index}, value);
+}
+
+Result<TypedValue> Variables::get_value(VariableIndex index) const {
+  const Variable& variable = variables_[index];
+  if (variable.kind == Variable::Kind::kScalar)
+    return TypedValue{variable.values.front(), variable.columns->front().type};
+  if (!variable.columns || variable.is_null_row) return TypedValue{.type = {variable.row_type}};
+  return TypedValue{TRY(make_row_value(variable.row_type, *variable.columns, variable.values)),
+                    {variable.row_type}};
+}
+
+Result<void> Variables::assign_record(VariableIndex index, const TypedValue& source) {
+  const Variable& variable = variables_[index];
+  const bool is_row = variable.kind == Variable::Kind::kRow;
+  if (source.value.is_null()) {
+    reset_variable(index, variable.kind, is_row ? variable.columns : nullptr);
+    return {};
+  }
+  if (!is_row && !is_record_type(source.type.id)) {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      "input of anonymous composite types is not supported");
+  }
+  const Value record = is_record_type(source.type.id)
+                           ? source.value
+                           : TRY(convert_value(source, {variable.row_type}));
+  const Target target{.variable = index};
+  return assign_row({&target, 1}, TRY(get_record_columns(record)), RecordView(record).get_fields());
 }
 
 void Variables::reset_variable(VariableIndex index, Variable::Kind kind, Columns columns) {
@@ -22,18 +117,18 @@ void Variables::reset_variable(VariableIndex index, Variable::Kind kind, Columns
     total_bytes_ -= value.get_heap_size();
   }
   variable.kind = kind;
+  variable.is_null_row = kind == Variable::Kind::kRow;
   variable.values.assign(columns ? columns->size() : 0, Value());
   variable.columns = std::move(columns);
 }
 
 Result<void> Variables::assign_value(const Target& target, const TypedValue& source) {
   const Variable& variable = variables_[target.variable];
-  if (variable.kind == Variable::Kind::kScalar) return store_value(target.variable, 0, source);
-  const std::string& name = program_.variables[target.variable].name;
   if (target.field_name.empty()) {
-    return make_error(ErrorCode::kFeatureNotSupported,
-                      R"(assigning one value to record "{}" is not supported)", name);
+    return variable.kind == Variable::Kind::kScalar ? store_value(target.variable, 0, source)
+                                                    : assign_record(target.variable, source);
   }
+  const std::string& name = program_.variables[target.variable].name;
   if (!variable.columns) {
     return make_error(ErrorCode::kObjectNotInPrerequisiteState,
                       R"(record "{}" is not assigned yet)", name);
@@ -63,7 +158,7 @@ Result<void> Variables::assign_row(std::span<const Target> targets, const Column
   }
   if (variable.kind == Variable::Kind::kScalar) {
     return make_error(ErrorCode::kFeatureNotSupported,
-                      "assigning a row to a variable of a composite type is not supported");
+                      "assigning a row to a variable of a domain is not supported");
   }
   if (variable.kind == Variable::Kind::kRecord)
     reset_variable(first.variable, variable.kind, columns);
@@ -91,21 +186,25 @@ Result<void> Variables::store_value(VariableIndex index, std::size_t field_index
   }
   total_bytes_ = total_bytes;
   old_value = std::move(value);
+  variable.is_null_row = false;
   return {};
 }
 
 Result<Value> Variables::convert_value(const TypedValue& source, Type type) {
   constexpr std::string_view kClause = "an assignment";
   if (source.type == type) return source.value;
-  auto conversion = std::ranges::find_if(conversions_, [&](const Conversion& candidate) {
+  const std::shared_ptr<TypeCache> cache = get_type_cache();
+  std::deque<TypeCache::Conversion>& conversions = cache->conversions;
+  auto conversion = std::ranges::find_if(conversions, [&](const TypeCache::Conversion& candidate) {
     return candidate.source_type == source.type && candidate.target_type == type;
   });
-  if (conversion == conversions_.end()) {
+  if (conversion == conversions.end()) {
     const TableSchema table{.columns = {{.name = "value", .type = source.type}}};
     Result<RowExpression> cast = RowExpression::create(
         {.node = ast::ColumnReference{.column = "value"}}, context_, &table, type, kClause);
     if (!cast && cast.error()->code != ErrorCode::kDatatypeMismatch) return Failure(cast.error());
-    conversion = conversions_.insert(conversion, {.source_type = source.type, .target_type = type});
+    conversion =
+        conversions.insert(conversions.end(), {.source_type = source.type, .target_type = type});
     if (cast) conversion->expression = std::move(*cast);
   }
   if (const auto& cast = conversion->expression)

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
 #include <memory>
 #include <optional>
 #include <span>
@@ -8,6 +11,7 @@
 #include "sql/context/session_context.h"
 #include "sql/evaluator/row_expression.h"
 #include "sql/parser/plpgsql_ast.h"
+#include "types/user_type.h"
 
 namespace quorate::plpgsql {
 
@@ -18,35 +22,73 @@ struct TypedValue {
   Type type;
 };
 
+// Returns a record of type whose fields are row.
+Result<Value> make_row_value(TypeId type, std::span<const ResultColumn> columns,
+                             std::span<const Value> row);
+
 struct Variable {
-  // A kRecord takes the columns of each row that is assigned to it, and a kRow (%ROWTYPE) does not.
+  // A kRecord takes the columns of each row that is assigned to it, and a kRow has those of its
+  // composite type.
   enum class Kind : std::uint8_t { kScalar, kRecord, kRow };
 
   Kind kind = Kind::kScalar;
   // One for a scalar. Null before the declaration, and for an unassigned record.
   Columns columns;
   std::vector<Value> values;
+  TypeId row_type = TypeId::kRecord;
+  // A kRow is NULL as a whole.
+  bool is_null_row = false;
 
   [[nodiscard]] bool has_fields() const {
-    return kind != Kind::kScalar || (columns && get_type_info(columns->front().type.id).category ==
-                                                    TypeCategory::kComposite);
+    return kind != Kind::kScalar || (columns && is_composite_type(columns->front().type.id));
   }
+};
+
+// What the runs of one program have resolved with one catalog and search path.
+struct TypeCache {
+  struct Conversion {
+    Type source_type;
+    Type target_type;
+    // Absent if there is no assignment cast.
+    std::optional<RowExpression> expression;
+  };
+
+  std::shared_ptr<const Catalog> catalog;
+  SearchPath search_path;
+  absl::flat_hash_map<VariableIndex, Type> declared_types;
+  // The fields of a composite type, or else the one column of a scalar.
+  std::vector<std::pair<Type, Columns>> columns_by_type;
+  // Another fiber can add one while one is evaluated.
+  std::deque<Conversion> conversions;
 };
 
 // The variables of one run of a program.
 class Variables {
  public:
-  Variables(SessionContext& context, const Program& program)
-      : context_(context), program_(program), variables_(program.variables.size()) {}
+  Variables(SessionContext& context, const Program& program,
+            std::shared_ptr<TypeCache>& shared_cache)
+      : context_(context),
+        program_(program),
+        shared_cache_(shared_cache),
+        variables_(program.variables.size()) {}
+
+  // The result is valid for the current catalog and search path.
+  std::shared_ptr<TypeCache> get_type_cache();
 
   [[nodiscard]] const Variable& get_variable(VariableIndex index) const {
     return variables_[index];
   }
 
-  // Both make the variable NULL.
-  void declare_scalar(VariableIndex index, Type type);
-  // columns is null for the type record.
-  void declare_record(VariableIndex index, Columns columns);
+  // Makes the variable NULL.
+  Result<void> declare_variable(VariableIndex index, Type type);
+  // Declares the variable with the type of value, and assigns that.
+  Result<void> define_variable(VariableIndex index, const TypedValue& value);
+  // Returns the whole variable.
+  [[nodiscard]] Result<TypedValue> get_value(VariableIndex index) const;
+
+  Result<Columns> get_columns(Type type);
+  // Requires a record that is not NULL.
+  Result<Columns> get_record_columns(const Value& record);
 
   // These fail with kOutOfMemory if all variables together exceed the memory of a statement.
   Result<void> assign_value(const Target& target, const TypedValue& source);
@@ -58,20 +100,14 @@ class Variables {
   Result<Value> convert_value(const TypedValue& source, Type type);
 
  private:
-  struct Conversion {
-    Type source_type;
-    Type target_type;
-    // Absent if there is no assignment cast.
-    std::optional<RowExpression> expression;
-  };
-
+  Result<void> assign_record(VariableIndex index, const TypedValue& source);
   void reset_variable(VariableIndex index, Variable::Kind kind, Columns columns);
   Result<void> store_value(VariableIndex index, std::size_t field_index, const TypedValue& source);
 
   SessionContext& context_;
   const Program& program_;
+  std::shared_ptr<TypeCache>& shared_cache_;
   std::vector<Variable> variables_;
-  std::vector<Conversion> conversions_;
   std::size_t total_bytes_ = 0;
 };
 

@@ -7,6 +7,7 @@
 
 #include "sql/plan/privileges.h"
 #include "sql/plan_cache/plan_properties.h"
+#include "sql/plpgsql/routine_calls.h"
 #include "txn/conflict_error.h"
 
 namespace quorate {
@@ -15,10 +16,6 @@ namespace {
 // Leaves most of a connection's stack to the innermost statement, which can have expressions of
 // kMaxNestingDepth.
 constexpr std::uintptr_t kMaxNestedStackBytes = std::uintptr_t{2} << 20U;
-
-TableAccess get_nested_access(const StatementFrame& frame) {
-  return std::min(frame.nested_access, frame.access_limit);
-}
 
 // These would end the transaction, talk to the client, or leave state that a re-execution keeps.
 std::optional<std::string_view> find_unsupported_command(const ParsedStatement& statement) {
@@ -39,24 +36,70 @@ bool is_catchable(ErrorCode code) {
 
 }  // namespace
 
+TableAccess NestedStatementExecutor::get_nested_access() const {
+  const StatementFrame& frame = *context_.statement;
+  // A read-only transaction would take a new snapshot under an open scan.
+  if (frame.is_reading_ahead || context_.is_reading_portal ||
+      (frame.has_open_scans && transactions_.renews_snapshot())) {
+    return TableAccess::kRead;
+  }
+  return std::min(frame.nested_access, frame.access_limit);
+}
+
+auto NestedStatementExecutor::push_frame(StatementFrame& frame) {
+  StatementFrame& caller = *context_.statement;
+  frame.caller = &caller;
+  frame.access_limit = get_nested_access();
+  frame.snapshot = caller.snapshot;
+  frame.has_open_scans = caller.has_open_scans;
+  frame.forbids_schema_changes = caller.forbids_schema_changes;
+  frame.is_reading_ahead = caller.is_reading_ahead;
+  frame.is_running_plan = caller.is_running_plan;
+  context_.statement = &frame;
+  context_.foreign_key_events.swap_events(frame.suspended_events);
+  return absl::Cleanup([this, &frame] {
+    context_.statement = frame.caller;
+    context_.foreign_key_events.swap_events(frame.suspended_events);
+  });
+}
+
+Result<Value> NestedStatementExecutor::run_routine_body(bool is_volatile,
+                                                        absl::FunctionRef<Result<Value>()> body) {
+  StatementFrame frame{.nested_access = is_volatile ? TableAccess::kFull : TableAccess::kRead};
+  const auto pop_frame = push_frame(frame);
+  if (is_volatile) frame.snapshot = nullptr;
+  if (context_.catalog == context_.get_catalog().get()) return body();
+  // A schema change or a cursor has a catalog of its own, but a plan needs its owner.
+  const absl::Cleanup restore_catalog = [this, owner = context_.get_catalog(),
+                                         catalog = context_.catalog] {
+    context_.set_catalog(owner);
+    context_.catalog = catalog;
+  };
+  context_.set_catalog(std::make_shared<const Catalog>(*context_.catalog));
+  frame.access_limit = TableAccess::kRead;
+  return body();
+}
+
+Result<Value> NestedStatementExecutor::call_routine(const RoutineCall& call,
+                                                    std::span<const Value> arguments,
+                                                    RowStore* rows) {
+  return plpgsql::call_routine(context_, call, arguments, rows);
+}
+
+Result<Value> NestedStatementExecutor::call_trigger(const TriggerCall& call) {
+  return plpgsql::call_trigger(context_, call);
+}
+
 Result<NestedResult> NestedStatementExecutor::execute_statement(const NestedStatement& statement,
                                                                 RowConsumer consume_row) {
   TRY(check_depth());
-  StatementFrame& caller = *context_.statement;
-  StatementFrame frame{.named_parameters = statement.names,
-                       .access_limit = get_nested_access(caller),
-                       .is_reading_ahead = caller.is_reading_ahead,
-                       .is_running_plan = caller.is_running_plan};
-  context_.statement = &frame;
-  context_.foreign_key_events.swap_events(frame.suspended_events);
+  StatementFrame frame{.named_parameters = statement.names};
+  const auto pop_frame = push_frame(frame);
   ++depth_;
-  const absl::Cleanup pop_frame = [&] {
-    context_.statement = &caller;
-    context_.foreign_key_events.swap_events(frame.suspended_events);
-    --depth_;
-  };
+  const absl::Cleanup leave_level = [this] { --depth_; };
   Portal portal;
-  TRY(start_portal(statement, portal));
+  std::shared_ptr<CachedPlan> plan = TRY(prepare_portal(statement, portal));
+  TRY(start_portal(plan, portal));
   std::uint64_t row_count = 0;
   while (true) {
     Result<std::optional<std::span<const Value>>> result = portal.rows.read_row();
@@ -69,7 +112,9 @@ Result<NestedResult> NestedStatementExecutor::execute_statement(const NestedStat
   return NestedResult{.columns = portal.columns,
                       .row_count = std::max(portal.tag.value_or(CommandTag()).get_count(row_count),
                                             portal.rows.get_changed_row_count()),
-                      .is_query = statement.parsed->is_query()};
+                      .is_query = statement.parsed->is_query(),
+                      .prepared = portal.statement,
+                      .plan = std::move(plan)};
 }
 
 Result<void> NestedStatementExecutor::check_for_interrupt() {
@@ -86,20 +131,21 @@ Result<void> NestedStatementExecutor::check_depth() {
                     kMaxStatementDepth, kMaxNestedStackBytes);
 }
 
-Result<void> NestedStatementExecutor::start_portal(const NestedStatement& statement,
-                                                   Portal& portal) {
+Result<std::shared_ptr<CachedPlan>> NestedStatementExecutor::prepare_portal(
+    const NestedStatement& statement, Portal& portal) {
   if (const auto command = find_unsupported_command(*statement.parsed)) {
     return make_error(ErrorCode::kFeatureNotSupported,
                       "{} inside another statement is not supported", *command);
+  }
+  if (context_.transaction_state.execution.kind == ExecutionKind::kReplay &&
+      !statement.parsed->is_replayable()) {
+    return make_error(ErrorCode::kTransactionRollback,
+                      "The replay has reached a statement of a routine that cannot be replayed.");
   }
   const TableAccess access = context_.statement->access_limit;
   if (access == TableAccess::kFull) {
     if (context_.transaction_state.execution.has_new_lock) TRY(transactions_.handle_new_lock());
     TRY(transactions_.acquire_snapshot());
-  } else if (context_.catalog != context_.get_catalog().get()) {
-    return make_error(ErrorCode::kFeatureNotSupported,
-                      "a nested statement is not supported in a schema change, or in a cursor "
-                      "that precedes one");
   }
   auto prepared = PreparedStatement::create(statement.parsed, context_);
   // Under READ COMMITTED, a newer catalog can have the missing name.
@@ -112,21 +158,29 @@ Result<void> NestedStatementExecutor::start_portal(const NestedStatement& statem
   }
   portal.parameters.assign(statement.parameters.begin(), statement.parameters.end());
 
-  const std::shared_ptr<CachedPlan> plan =
-      statement.parsed->is_query() ? TRY(portal.statement->get_current_plan(context_)) : nullptr;
-  if (plan && plan->kind == StatementKind::kRead) {
-    const bool is_expression = plan->plan->accesses.empty() && !scans_virtual_table(*plan->plan);
-    const bool needs_replay_entry = context_.transaction_state.replay_log.is_recording() &&
-                                    !context_.statement->is_running_plan;
-    if (access == TableAccess::kFull ? is_expression && !needs_replay_entry
-                                     : is_expression || access == TableAccess::kRead) {
-      return start_inline_query(plan, portal);
-    }
+  if (!statement.parsed->is_query()) return nullptr;
+  return portal.statement->get_current_plan(context_);
+}
+
+Result<void> NestedStatementExecutor::start_portal(const std::shared_ptr<CachedPlan>& plan,
+                                                   Portal& portal) {
+  if (context_.statement->access_limit == TableAccess::kFull) {
+    const bool is_expression = plan && plan->kind == StatementKind::kRead &&
+                               !plan->plan->uses_snapshot() && !scans_virtual_table(*plan->plan);
+    return is_expression && !context_.needs_replay_entry()
+               ? start_inline_query(plan, portal)
+               : executor_.start_portal(portal, /*is_standalone=*/false);
   }
-  if (access == TableAccess::kFull) return executor_.start_portal(portal, /*is_standalone=*/false);
-  return make_error(ErrorCode::kFeatureNotSupported, "a nested statement that {} is not supported",
-                    access == TableAccess::kRead ? "writes during a scan"
-                                                 : "uses a table or writes during a write");
+  if (plan && !plan->plan->is_writing) return start_inline_query(plan, portal);
+  TRY(context_.check_writable("a statement that writes"));
+  // A sequence needs only the current snapshot that a writing caller has.
+  if (plan && plan->kind == StatementKind::kWrite && !plan->plan->is_modifying &&
+      context_.transaction_state.execution.has_writing_statement) {
+    return start_inline_query(plan, portal);
+  }
+  return make_error(ErrorCode::kFeatureNotSupported,
+                    "only a query that does not write or lock is supported in a function that is "
+                    "not VOLATILE, or that a cursor, schema change or WHEN condition calls");
 }
 
 Result<void> NestedStatementExecutor::start_inline_query(const std::shared_ptr<CachedPlan>& plan,
@@ -136,15 +190,19 @@ Result<void> NestedStatementExecutor::start_inline_query(const std::shared_ptr<C
     context_.transaction_state.execution.has_read_tables = true;
     TRY(transactions_.record_plan(*plan->plan));
   }
-  portal.columns = {plan->plan, &plan->plan->columns};
+  if (plan->plan->returns_rows) portal.columns = {plan->plan, &plan->plan->columns};
   return portal.rows.open(context_, plan, portal.parameters, /*digest=*/nullptr);
 }
 
 Result<std::optional<Error>> NestedStatementExecutor::run_subtransaction(
     absl::FunctionRef<Result<void>()> body) {
-  if (get_nested_access(*context_.statement) != TableAccess::kFull) {
-    return make_error(ErrorCode::kFeatureNotSupported,
-                      "a subtransaction inside a statement that uses a table is not supported");
+  if (get_nested_access() == TableAccess::kRead) {
+    const Settings::Snapshot settings = context_.settings.get_snapshot();
+    Result<void> result = body();
+    if (result) return std::nullopt;
+    if (!is_catchable(result.error()->code)) return Failure(std::move(result.error()));
+    context_.settings.roll_back_to(settings);
+    return std::optional(std::move(result.error()));
   }
   const std::size_t savepoint_index = TRY(transactions_.create_savepoint(""));
   Result<void> result = body();

@@ -16,11 +16,22 @@ class NestedStatementExecutor final : public NestedExecutor {
   Result<NestedResult> execute_statement(const NestedStatement& statement,
                                          RowConsumer consume_row) override;
   Result<std::optional<Error>> run_subtransaction(absl::FunctionRef<Result<void>()> body) override;
+  Result<Value> run_routine_body(bool is_volatile,
+                                 absl::FunctionRef<Result<Value>()> body) override;
+  Result<Value> call_routine(const RoutineCall& call, std::span<const Value> arguments,
+                             RowStore* rows) override;
+  Result<Value> call_trigger(const TriggerCall& call) override;
   Result<void> check_for_interrupt() override;
 
  private:
   Result<void> check_depth();
-  Result<void> start_portal(const NestedStatement& statement, Portal& portal);
+  // Makes frame that of the innermost statement until the result is destroyed.
+  auto push_frame(StatementFrame& frame);
+  [[nodiscard]] TableAccess get_nested_access() const;
+  // Returns the plan of a query, and otherwise null.
+  Result<std::shared_ptr<CachedPlan>> prepare_portal(const NestedStatement& statement,
+                                                     Portal& portal);
+  Result<void> start_portal(const std::shared_ptr<CachedPlan>& plan, Portal& portal);
   // Starts plan at the current snapshot, as a part of the enclosing statement.
   Result<void> start_inline_query(const std::shared_ptr<CachedPlan>& plan, Portal& portal);
 

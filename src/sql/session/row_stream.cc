@@ -9,7 +9,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "runtime/time_slice.h"
-#include "sql/foreign_key/referential_actions.h"
+#include "sql/foreign_key/after_triggers.h"
 #include "txn/conflict_error.h"
 #include "types/wire_format.h"
 
@@ -48,15 +48,11 @@ bool is_query_error(ErrorCode code) {
 
 }  // namespace
 
-auto RowStream::enter_plan(const Plan& plan) {
+auto RowStream::enter_plan() {
   StatementFrame& frame = *context_->statement;
-  TableAccess access = plan.is_modifying ? TableAccess::kNone : TableAccess::kRead;
-  if (plan.is_writing && plan.accesses.empty() && !context_->is_reading_portal &&
-      !frame.is_reading_ahead) {
-    access = TableAccess::kFull;
-  }
   is_computing_ = true;
-  return absl::Cleanup([this, &frame, old_access = std::exchange(frame.nested_access, access),
+  return absl::Cleanup([this, &frame,
+                        old_access = std::exchange(frame.nested_access, TableAccess::kFull),
                         was_running = std::exchange(frame.is_running_plan, true)] {
     frame.nested_access = old_access;
     frame.is_running_plan = was_running;
@@ -73,9 +69,9 @@ Result<void> RowStream::open(SessionContext& context, std::shared_ptr<CachedPlan
   context_ = &context;
   const Settings::Snapshot settings =
       digest ? context.settings.get_snapshot() : Settings::Snapshot();
-  const auto leave_plan = enter_plan(query);
-  TRY(execution->open(context, parameters));
-  if (query.is_modifying) TRY(enforce_foreign_keys(context));
+  const auto leave_plan = enter_plan();
+  const auto open_execution = [&] { return execution->open(context, parameters); };
+  TRY(query.is_modifying ? run_modifying_statement(context, open_execution) : open_execution());
   if (query.command != QueryCommand::kSelect) changed_row_count_ = execution->get_row_count();
   if (digest) {
     digest_ = std::move(digest);
@@ -228,7 +224,7 @@ Result<void> RowStream::count_buffered_bytes(std::size_t byte_count) {
 }
 
 Result<bool> RowStream::advance_execution(const ExecutionLease& execution) {
-  const auto leave_plan = enter_plan(execution.get_plan());
+  const auto leave_plan = enter_plan();
   if (!digest_) return execution->advance();
   const Settings::Snapshot settings = context_->settings.get_snapshot();
   const bool has_row = TRY(execution->advance());

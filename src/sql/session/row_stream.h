@@ -42,7 +42,7 @@ class RowStream {
   Result<void> hold_remaining_rows();
 
   // Returns whether the stream depends on the transaction. For a statement that is nested in the
-  // query it does not, because TableAccess then prevents interference.
+  // query it does not, because StatementFrame then prevents interference.
   [[nodiscard]] bool is_running() const { return execution_ && !is_computing_; }
 
   // Returns the number of rows that an INSERT, UPDATE or DELETE has changed.
@@ -76,7 +76,7 @@ class RowStream {
   };
 
   // Marks the plan as running until the result is destroyed.
-  auto enter_plan(const Plan& plan);
+  auto enter_plan();
   Result<void> check_settings();
   Result<void> fill_buffer();
   Result<void> check_for_interrupt();

@@ -7,7 +7,7 @@
 #include "base/overloaded.h"
 #include "sql/copy/copy_plan.h"
 #include "sql/copy/replayable_input.h"
-#include "sql/foreign_key/referential_actions.h"
+#include "sql/foreign_key/after_triggers.h"
 #include "sql/plan/privileges.h"
 #include "sql/plan_cache/plan_properties.h"
 
@@ -115,6 +115,8 @@ Result<bool> StatementExecutor::try_defer_portal(Portal& portal, bool may_change
   portal.plan = TRY(transactions_.begin_query(*portal.statement, may_change_columns));
   portal.columns = get_result_columns(portal.plan->plan);
   const Plan& plan = *portal.plan->plan;
+  // A deferred query cannot write. If this one is buffered before a call, its fetch fails instead.
+  if (plan.calls_volatile_routine && portal.statement->get_parsed().is_query()) return false;
   // A rollback to a later savepoint would release the row locks of a deferred query.
   if (portal.plan->kind == StatementKind::kLocking ||
       !(calls_volatile_system_function(plan) || calls_current_setting(plan))) {
@@ -127,10 +129,12 @@ Result<bool> StatementExecutor::try_defer_portal(Portal& portal, bool may_change
   if (transactions_.renews_snapshot() ||
       (!execution.has_read_tables && !execution.has_writing_statement)) {
     snapshot.transaction = context_.transaction->copy_snapshot();
-  } else if (!tables.empty()) {
+  } else if (!tables.empty() || plan.calls_stable_routine) {
     const std::optional<std::size_t> write_count = context_.transaction->get_write_count();
     if (!write_count && transactions_.is_interactive() &&
-        std::ranges::any_of(tables, std::bind_front(&StatementExecutor::has_changed_table, this))) {
+        (plan.calls_stable_routine ||
+         std::ranges::any_of(tables,
+                             std::bind_front(&StatementExecutor::has_changed_table, this)))) {
       return false;
     }
     snapshot.write_count = write_count.value_or(0);
@@ -282,7 +286,7 @@ Result<CommandTag> StatementExecutor::start_query(
   const StatementKind kind = cached_plan->kind;
   const Plan& plan = *cached_plan->plan;
   TRY(check_plan_privileges(context_, plan));
-  if (kind != StatementKind::kRead) {
+  if (plan.is_writing) {
     if (context_.settings.is_read_only()) TRY(context_.check_writable(get_command_name(plan)));
     if (plan.is_modifying) TRY(portals_.buffer_running_portals());
   }
@@ -299,6 +303,7 @@ Result<CommandTag> StatementExecutor::start_query(
   portal.confirms_empty_result = plan.command == QueryCommand::kSelect &&
                                  (kind == StatementKind::kLocking || plan.is_modifying);
   if (plan.explain_mode != ExplainMode::kNone) return CommandTag{.name = "EXPLAIN"};
+  if (plan.call_outputs) return CommandTag{.name = "CALL"};
   return CommandTag{
       .name = kQueryTags[static_cast<std::size_t>(plan.command)],
       .count = plan.returns_rows ? CommandTag::Count::kSentRows : CommandTag::Count::kFixed,
@@ -315,14 +320,19 @@ Result<CommandTag> StatementExecutor::execute_copy(const ast::CopyStatement& sta
   TRY(transactions_.begin_statement(StatementKind::kRead));
   transactions_.record_statement(std::hash<std::string_view>()(tag.name));
   CopyPlan plan = TRY(plan_copy(statement, context_));
-  if (plan.query->is_writing) {
+  if (plan.query->is_writing ||
+      (plan.query->calls_volatile_routine && !context_.settings.is_read_only())) {
     TRY(prepare_write("COPY", classify_plan(*plan.query)));
     plan = TRY(plan_copy(statement, context_));
   }
   context_.transaction_state.execution.has_read_tables = true;
   TRY(transactions_.record_plan(*plan.query));
-  tag.fixed_count = TRY(execute_copy_to(plan, context_, context_.sink.get_copy_channel()));
-  TRY(enforce_foreign_keys(context_));
+  // The plan points into the catalog, which a nested statement can replace.
+  const std::shared_ptr<const Catalog> catalog = context_.get_catalog();
+  TRY(run_modifying_statement(context_, [&]() -> Result<void> {
+    tag.fixed_count = TRY(execute_copy_to(plan, context_, context_.sink.get_copy_channel()));
+    return {};
+  }));
   return tag;
 }
 
@@ -349,8 +359,10 @@ Result<std::uint64_t> StatementExecutor::execute_copy_in(const ast::CopyStatemen
       return make_error(ErrorCode::kSerializationFailure,
                         "could not serialize access due to a change of the columns during COPY");
     }
-    row_count = TRY(execute_copy_from(plan, context_, input));
-    return enforce_foreign_keys(context_);
+    return run_modifying_statement(context_, [&]() -> Result<void> {
+      row_count = TRY(execute_copy_from(plan, context_, input));
+      return {};
+    });
   };
   const auto check_for_interrupt = [&] { return context_.check_session_interrupt(); };
   // A query that has started at its Bind has made the transaction interactive.

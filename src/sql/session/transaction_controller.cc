@@ -13,6 +13,7 @@
 #include "sql/context/replaced_counters.h"
 #include "sql/ddl/post_commit.h"
 #include "sql/ddl/schema_proposal.h"
+#include "sql/foreign_key/after_triggers.h"
 #include "sql/foreign_key/referential_actions.h"
 #include "sql/plan_cache/plan_properties.h"
 #include "sql/session/replay.h"
@@ -151,7 +152,9 @@ Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(PreparedS
   // A new snapshot can have another catalog, in which a view locks rows.
   for (std::optional<StatementKind> kind; kind < plan->kind;) {
     kind = plan->kind;
-    if (state_.has_only_queries && kind != StatementKind::kRead && !plan->plan->accesses.empty()) {
+    if (state_.has_only_queries &&
+        (plan->plan->calls_volatile_routine ||
+         (kind != StatementKind::kRead && plan->plan->uses_snapshot()))) {
       TRY(require_current_data());
     }
     TRY(begin_statement(plan->kind));
@@ -164,18 +167,18 @@ Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(PreparedS
        skips_locked_rows(*plan->plan))) {
     TRY(context_.runner->reserve_search(*context_.transaction, plan->fingerprint));
     context_.used_trees.retain_snapshot(*context_.transaction);
-    if (!TRY(context_.transaction->advance_snapshot(!portals_.has_unfinished_query())))
+    if (!TRY(context_.transaction->advance_snapshot(may_move_snapshot())))
       context_.get_locks().record_outdated_search();
-  } else if (follows_write && is_interactive() && !plan->plan->accesses.empty() &&
+  } else if (follows_write && is_interactive() && plan->plan->uses_snapshot() &&
              get_options().is_read_committed) {
     context_.used_trees.retain_snapshot(*context_.transaction);
     TRY(context_.transaction->begin_query(
         {.fingerprint = plan->fingerprint,
-         .may_move = !portals_.has_unfinished_query(),
+         .may_move = may_move_snapshot(),
          // NOWAIT fails on a row that has changed since the snapshot.
          .is_strong = plan->kind == StatementKind::kLocking && has_nowait_lock(*plan->plan)}));
   }
-  state_.execution.has_read_tables |= !plan->plan->accesses.empty();
+  state_.execution.has_read_tables |= plan->plan->uses_snapshot();
   record_statement(plan->fingerprint);
   TRY(record_plan(*plan->plan));
   return plan;
@@ -275,6 +278,10 @@ Result<void> TransactionController::replace_snapshot(bool is_strong) {
   Result<void> result = take_snapshot(is_strong);
   if (!result || context_.get_catalog() != old_catalog) state_.replay_log.stop_recording();
   return result;
+}
+
+bool TransactionController::may_move_snapshot() const {
+  return !context_.statement->has_open_scans && !portals_.has_unfinished_query();
 }
 
 bool TransactionController::renews_snapshot() const {
@@ -497,6 +504,7 @@ Result<void> TransactionController::check_deferred_constraints(bool is_commit) {
 }
 
 Result<void> TransactionController::prepare_commit() {
+  TRY(fire_deferred_triggers(context_, /*is_commit=*/true));
   if (renews_snapshot()) TRY(load_snapshot_catalog());
   CHECK(context_.transaction->get_schema_version() == state_.execution.snapshot_schema_version,
         "the snapshot has changed without its catalog");

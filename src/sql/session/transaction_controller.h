@@ -97,6 +97,8 @@ class TransactionController {
 
  private:
   [[nodiscard]] TransactionOptions get_options() const;
+  // Returns whether no earlier or enclosing statement will read again.
+  [[nodiscard]] bool may_move_snapshot() const;
   Result<void> take_snapshot(bool is_strong);
   Result<void> renew_snapshot(StatementKind kind);
   // Loads the catalog of a renewed snapshot. ROLLBACK TO can continue the transaction after a

@@ -62,10 +62,14 @@ struct ConstraintEntry {
   void save_state(SessionParts parts) {
     modes = parts.context.transaction_state.constraint_modes;
     check_count = parts.context.transaction_state.execution.deferred_checks.get_added_count();
+    const auto& triggers = parts.context.transaction_state.execution.deferred_triggers;
+    if (triggers) trigger_position = triggers->get_position();
   }
   void roll_back(SessionParts parts) const {
     reset_execution(parts);
     parts.context.transaction_state.execution.deferred_checks.roll_back_to(check_count);
+    const auto& triggers = parts.context.transaction_state.execution.deferred_triggers;
+    if (triggers) triggers->roll_back_to(trigger_position);
   }
   void reset_execution(SessionParts parts) const {
     parts.context.transaction_state.constraint_modes = modes;
@@ -73,6 +77,7 @@ struct ConstraintEntry {
 
   ConstraintModes modes;
   std::size_t check_count = 0;
+  TriggerQueue::Position trigger_position;
 };
 
 struct LockEntry {

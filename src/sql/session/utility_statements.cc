@@ -5,11 +5,16 @@
 
 #include "sql/binder/binder.h"
 #include "sql/context/replaced_counters.h"
+#include "sql/ddl/drop.h"
 #include "sql/evaluator/row_expression.h"
+#include "sql/foreign_key/after_triggers.h"
 #include "sql/foreign_key/referential_actions.h"
+#include "sql/plan/privileges.h"
 #include "sql/plpgsql/interpreter.h"
+#include "sql/plpgsql/routine_calls.h"
 #include "sql/session/initial_settings.h"
 #include "sql/session/statement_executor.h"
+#include "sql/table/table_triggers.h"
 
 namespace quorate {
 namespace {
@@ -29,24 +34,51 @@ bool may_drop_constraint(const ast::DdlStatement& statement) {
   });
 }
 
+Result<void> fire_truncate_triggers(SessionContext& context, const ast::DdlStatement& statement,
+                                    bool is_before) {
+  const auto* truncation = std::get_if<ast::Truncate>(&statement.body);
+  if (truncation == nullptr) return {};
+  TRY(check_ddl_privileges(context, statement));
+  // A trigger can replace the catalog.
+  const std::shared_ptr<const Catalog> catalog = context.get_catalog();
+  return run_modifying_statement(context, [&]() -> Result<void> {
+    for (const TableSchema* table : TRY(list_truncated_tables(context, *truncation))) {
+      TRY(TableTriggers(*table, TriggerEvent::kTruncate).fire_for_statement(context, is_before));
+    }
+    return {};
+  });
+}
+
 }  // namespace
 
 Result<CommandTag> StatementExecutor::execute_utility(const ast::DdlStatement& statement,
                                                       Portal& portal) {
+  if (context_.statement->forbids_schema_changes) {
+    return make_error(
+        ErrorCode::kFeatureNotSupported,
+        "{} inside a statement that changes rows or calls a stable function is not supported",
+        statement.tag);
+  }
+  const bool is_standalone = is_standalone_;
   TRY(prepare_write(statement.tag));
+  TRY(fire_truncate_triggers(context_, statement, /*is_before=*/true));
   TRY(check_no_deferred_keys(context_, statement));
   // The commit does not repeat the scan of a constraint that no longer exists.
   if (context_.settings.is_serializable() && may_drop_constraint(statement))
     context_.used_trees.lock_schema_scans();
   DdlResult result =
       TRY(execute_ddl(statement, {portal.statement->get_parameter_types(), portal.parameters},
-                      context_, context_.get_catalog(), is_standalone_));
+                      context_, context_.get_catalog(), is_standalone));
+  TRY(check_no_table_in_use(context_, *result.catalog));
   for (const ErrorFields& notice : result.notices) {
     context_.add_notice(NoticeSeverity::kNotice, notice);
   }
   const std::optional<std::uint64_t> row_count = result.row_count;
+  const auto* routine = result.catalog->find_object<RoutineSchema>(result.routine_id);
   transactions_.apply_schema_change(std::move(result));
   if (transactions_.is_interactive()) TRY(mark_changed_sequences(context_));
+  if (routine != nullptr) TRY(plpgsql::validate_routine(context_, *routine));
+  TRY(fire_truncate_triggers(context_, statement, /*is_before=*/false));
   return row_count ? make_counted_tag("SELECT", *row_count) : CommandTag{statement.tag};
 }
 
@@ -112,6 +144,7 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::SetConstraints&
   }
   TRY(transactions_.refresh_catalog());
   TRY(context_.transaction_state.constraint_modes.set_modes(context_, statement));
+  TRY(fire_deferred_triggers(context_, /*is_commit=*/false));
   TRY(transactions_.check_deferred_constraints(/*is_commit=*/false));
   return CommandTag{"SET CONSTRAINTS"};
 }
@@ -276,7 +309,7 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::DoBlock& statem
   StatementFrame& frame = *context_.statement;
   frame.nested_access = TableAccess::kFull;
   const Result<void> result = plpgsql::execute_program(statement.body, context_);
-  frame.nested_access = TableAccess::kNone;
+  frame.nested_access = TableAccess::kRead;
   return result.map([] { return CommandTag{"DO"}; });
 }
 

@@ -146,6 +146,18 @@ Value find_comment(const StatementContext& context, const Value& relation_id,
   return text.empty() ? Value() : make_value(text);
 }
 
+// Returns the catalog table and the comment of a routine or trigger.
+std::pair<std::string_view, std::string_view> find_routine_comment(const Catalog& catalog,
+                                                                   ObjectId id) {
+  if (const auto* routine = catalog.find_object<RoutineSchema>(id))
+    return {"pg_proc", routine->comment};
+  if (const TableSchema* table = catalog.find_owning_table(id)) {
+    const auto trigger = std::ranges::find(table->triggers, id, &TriggerSchema::id);
+    if (trigger != table->triggers.end()) return {"pg_trigger", trigger->comment};
+  }
+  return {};
+}
+
 // The optional argument is the catalog table that lists the object.
 Result<Value> evaluate_obj_description(StatementContext& context, Arguments arguments) {
   const TypeSchema* type =
@@ -154,6 +166,10 @@ Result<Value> evaluate_obj_description(StatementContext& context, Arguments argu
       (arguments.size() == 1 || arguments[1].get_string() == "pg_type")) {
     return make_value(type->comment);
   }
+  const auto [class_name, comment] =
+      find_routine_comment(*context.catalog, get_object_id(arguments[0]));
+  if (!comment.empty() && (arguments.size() == 1 || arguments[1].get_string() == class_name))
+    return make_value(comment);
   const std::string_view text =
       get_namespace_comment(*context.catalog, get_object_id(arguments[0]));
   if (arguments.size() == 2 &&
@@ -345,11 +361,9 @@ void add_catalog_functions(SystemObjects& objects) {
   add_overloads(objects, "obj_description", {{kOid}, {kOid, kName}}, kText,
                 evaluate_obj_description);
   add_overloads(objects, "col_description", {{kOid, kInt4}}, kText, evaluate_col_description);
-  // There are no comments on shared objects, functions, triggers, statistics objects or
+  // There are no comments on shared objects, and no statistics objects or
   // publications.
   add_overloads(objects, "shobj_description", {{kOid, kName}}, kText, return_null);
-  add_overloads(objects, "pg_get_functiondef", {{kOid}}, kText, return_null);
-  add_overloads(objects, "pg_get_triggerdef", {{kOid}, {kOid, kBool}}, kText, return_null);
   add_overloads(objects, "pg_get_statisticsobjdef_columns", {{kOid}}, kText, return_null);
   add_overloads(objects, "pg_relation_is_publishable", {{kRegclass}}, kBool,
                 evaluate_relation_is_publishable);

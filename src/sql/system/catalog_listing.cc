@@ -11,15 +11,14 @@ namespace {
 
 void add_table_relations(const Catalog& catalog, const TableSchema& table,
                          std::vector<RelationEntry>& relations) {
-  relations.push_back(
-      {.id = table.id,
-       .name = table.name,
-       .namespace_name = catalog.get_namespace_of(table.id),
-       .columns = table.columns,
-       .table = &table,
-       .has_foreign_key_relationship =
-           !table.foreign_keys.empty() || !catalog.get_referencing_keys(table.id).empty(),
-       .comment = table.comment});
+  relations.push_back({.id = table.id,
+                       .name = table.name,
+                       .namespace_name = catalog.get_namespace_of(table.id),
+                       .columns = table.columns,
+                       .table = &table,
+                       .has_triggers = !table.triggers.empty() || !table.foreign_keys.empty() ||
+                                       !catalog.get_referencing_keys(table.id).empty(),
+                       .comment = table.comment});
   for (const IndexSchema& index : table.indexes) {
     if (index.kind == IndexKind::kRowId) continue;
     relations.push_back({.id = index.id,
@@ -230,6 +229,15 @@ std::vector<CommentEntry> list_comments(const StatementContext& context) {
   for (const TypeSchema* type : list_schemas<TypeSchema>(context)) {
     if (!type->comment.empty())
       entries.push_back({get_oid(type->type), 0, type->comment, kPgTypeId});
+  }
+  for (const RoutineSchema* routine : list_schemas<RoutineSchema>(context)) {
+    if (!routine->comment.empty()) entries.push_back({routine->id, 0, routine->comment, kPgProcId});
+  }
+  for (const TableSchema* table : list_schemas<TableSchema>(context)) {
+    for (const TriggerSchema& trigger : table->triggers) {
+      if (!trigger.comment.empty())
+        entries.push_back({trigger.id, 0, trigger.comment, kPgTriggerId});
+    }
   }
   for (const NamespaceEntry& entry : list_namespaces(context)) {
     const std::string_view text = get_namespace_comment(*context.catalog, entry.id);

@@ -18,10 +18,12 @@ inline constexpr ObjectId kDatabaseId = 1;
 
 // OIDs that are fixed in PostgreSQL.
 inline constexpr ObjectId kPgTypeId = 1247;
+inline constexpr ObjectId kPgProcId = 1255;
 inline constexpr ObjectId kPgClassId = 1259;
 inline constexpr ObjectId kPgAttrdefId = 2604;
 inline constexpr ObjectId kPgConstraintId = 2606;
 inline constexpr ObjectId kPgNamespaceId = 2615;
+inline constexpr ObjectId kPgTriggerId = 2620;
 inline constexpr ObjectId kPgExtensionId = 3079;
 inline constexpr ObjectId kHeapAccessMethodId = 2;
 inline constexpr ObjectId kBtreeAccessMethodId = 403;
@@ -50,7 +52,8 @@ struct RelationEntry {
   // Set for a stored table and its indexes.
   const TableSchema* table = nullptr;
   const IndexSchema* index = nullptr;
-  bool has_foreign_key_relationship = false;
+  // In PostgreSQL, both tables of a foreign key have some.
+  bool has_triggers = false;
   std::string_view comment;
 };
 

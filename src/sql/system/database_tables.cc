@@ -221,65 +221,6 @@ void add_pg_collation(SystemObjects& objects) {
                                   {"collencoding", kInt4, -1}});
 }
 
-// A built-in function of one argument that returns text.
-struct TextFunctionEntry {
-  ObjectId id;
-  std::string_view name;
-  TypeId argument_type;
-  std::string_view symbol_name;
-};
-
-// ActiveRecord ignores case only if pg_proc and pg_cast show that a column's type has a cast to the
-// argument of lower. They list only that function, those casts and the functions of the casts.
-std::vector<TextFunctionEntry> list_text_functions(const StatementContext& /*context*/) {
-  return {{401, "text", kBpchar, "rtrim1"},
-          {406, "text", kName, "name_text"},
-          {870, "lower", kText, "lower"},
-          {946, "text", kChar, "char_text"},
-          {2971, "text", kBool, "booltext"}};
-}
-
-// Adds a function that describes the row of pg_proc with a given OID.
-void add_function_property(SystemObjects& objects, std::string name, TypeId result_type,
-                           Value (*describe)(const TextFunctionEntry&)) {
-  objects.add_function({.name = std::move(name),
-                        .argument_types = {{kOid}},
-                        .result_type = {result_type},
-                        .evaluate = [describe](StatementContext& context,
-                                               std::span<const Value> arguments) -> Result<Value> {
-                          const auto entry =
-                              find_entry(list_text_functions(context),
-                                         static_cast<ObjectId>(arguments[0].get_integer()));
-                          return entry ? describe(*entry) : Value();
-                        }});
-}
-
-void add_pg_proc(SystemObjects& objects) {
-  using Item = TextFunctionEntry;
-  constexpr ObjectId kInternalLanguageId = 12;
-  add_virtual_table<Item>(
-      objects, {1255, "pg_proc"}, list_text_functions,
-      {{"oid", kOid, &Item::id},
-       {"proname", kName, &Item::name},
-       {"pronamespace", kOid, kSystemNamespaceId},
-       {"proowner", kOid, kSuperuserId},
-       {"prolang", kOid, kInternalLanguageId},
-       {"prokind", kChar, 'f'},
-       {"pronargs", kInt2, 1},
-       {"prorettype", kOid, get_oid(kText)},
-       {"proargtypes", kOidVector,
-        [](const Item& item) { return std::vector{get_oid(item.argument_type)}; }},
-       {"prosrc", kText, &Item::symbol_name},
-       {"proacl", kTextArray, kNull}});
-  add_function_property(objects, "pg_function_is_visible", kBool,
-                        [](const Item& /*item*/) { return make_value(true); });
-  add_function_property(objects, "pg_get_function_result", kText,
-                        [](const Item& /*item*/) { return make_value(format_type({kText})); });
-  add_function_property(objects, "pg_get_function_arguments", kText, [](const Item& item) {
-    return make_value(format_type({item.argument_type}));
-  });
-}
-
 // A built-in cast to text.
 struct TextCastEntry {
   ObjectId id;
@@ -411,7 +352,6 @@ void add_database_tables(SystemObjects& objects) {
   add_pg_database(objects);
   add_pg_am(objects);
   add_pg_collation(objects);
-  add_pg_proc(objects);
   add_pg_cast(objects);
   add_pg_roles(objects);
   add_pg_db_role_setting(objects);

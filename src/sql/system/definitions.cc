@@ -128,6 +128,8 @@ Result<std::vector<std::string>> format_default_access_list(std::string_view obj
   static constexpr auto kDefaults = std::to_array<DefaultAccess>({{"r", "arwdDxt", ""},
                                                                   {"s", "rwU", ""},
                                                                   {"n", "UC", ""},
+                                                                  {"f", "X", "X"},
+                                                                  {"l", "U", "U"},
                                                                   {"T", "U", "U"},
                                                                   {"d", "CTc", "Tc"}});
   const auto* access = std::ranges::find(kDefaults, object_code, &DefaultAccess::object_code);
@@ -145,7 +147,7 @@ Result<std::vector<std::string>> format_default_access_list(std::string_view obj
 std::optional<std::vector<std::string>> format_access_list(const StatementContext& context,
                                                            ObjectId id,
                                                            std::string_view object_code) {
-  constexpr std::string_view kPrivilegeLetters = "arwdDU";  // In the order of Privilege.
+  constexpr std::string_view kPrivilegeLetters = "arwdDUX";  // In the order of Privilege.
   std::vector<std::string> entries;
   for (const RoleSchema* role : list_schemas<RoleSchema>(context)) {
     std::string letters;
@@ -158,7 +160,7 @@ std::optional<std::vector<std::string>> format_access_list(const StatementContex
   }
   if (entries.empty()) return std::nullopt;
   entries.insert(entries.begin(),
-                 format_default_access_list(object_code, context.superuser_name)->front());
+                 format_default_access_list(object_code, context.superuser_name)->back());
   return entries;
 }
 

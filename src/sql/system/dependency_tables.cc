@@ -38,6 +38,7 @@ using Dependencies = std::vector<DependencyEntry>;
 std::pair<ObjectId, ObjectId> get_object_address(const Catalog& catalog, ObjectId id) {
   if (const auto* type = catalog.find_object<TypeSchema>(id))
     return {kPgTypeId, get_oid(type->type)};
+  if (catalog.find_object<RoutineSchema>(id) != nullptr) return {kPgProcId, id};
   if (catalog.find_object<ExtensionSchema>(id) != nullptr) return {kPgExtensionId, id};
   return {catalog.get_namespace_name(id).empty() ? kPgClassId : kPgNamespaceId, id};
 }
@@ -53,6 +54,8 @@ Result<void> add_definition_dependencies(const StatementContext& context, Depend
     std::pair dependent = get_object_address(*context.catalog, get_object_id(*dependency.owner));
     if (dependency.part == kCheck || dependency.part == kIndex) {
       dependent = {dependency.part == kCheck ? kPgConstraintId : kPgClassId, dependency.part_id};
+    } else if (dependency.part == kTrigger) {
+      dependent = {kPgTriggerId, dependency.part_id};
     } else if (dependency.part == kDefault) {
       const auto number = default_numbers.find({dependent.second, dependency.part_id});
       // An identity column has no row in pg_attrdef.
@@ -104,6 +107,8 @@ void add_view_dependencies(const StatementContext& context, Dependencies& entrie
     // GROUP BY can rely on a primary key. A needless dependency only moves the view within a dump.
     const bool may_group = absl::StrContains(absl::AsciiStrToLower(view->sql), "group");
     for (const ObjectId id : std::set(view->dependencies.begin(), view->dependencies.end())) {
+      if (context.catalog->find_object<RoutineSchema>(id) != nullptr)
+        entries.push_back({kPgRewriteId, view->id, kPgProcId, id});
       if (!find_relation_entry(*context.catalog, id)) continue;
       entries.push_back({kPgRewriteId, view->id, kPgClassId, id});
       const auto* table = context.catalog->find_object<TableSchema>(id);

@@ -37,9 +37,6 @@ constexpr auto kEmptyTables = std::to_array<EmptyTable>({
     {3118, "pg_foreign_table", "ftrelid ftserver ftoptions:text[]"},
     {2611, "pg_inherits", "inhrelid inhparent inhseqno:int4 inhdetachpending:bool"},
     {3394, "pg_init_privs", "objoid classoid objsubid:int4 privtype:char initprivs:text[]"},
-    {2612, "pg_language",
-     "oid lanname:name lanowner lanispl:bool lanpltrusted:bool lanplcallfoid laninline "
-     "lanvalidator lanacl:text[]"},
     {2995, "pg_largeobject_metadata", "oid lomowner lomacl:text[]"},
     {12004, "pg_matviews", "schemaname:name matviewname:name definition:text"},
     {2616, "pg_opclass", "oid opcmethod opcname:name opcnamespace opcowner opcdefault:bool"},
@@ -65,8 +62,6 @@ constexpr auto kEmptyTables = std::to_array<EmptyTable>({
      "subdisableonerr:bool subconninfo:text subslotname:name subsynccommit:text "
      "subpublications:text[]"},
     {3576, "pg_transform", "oid trftype trflang trffromsql trftosql"},
-    {2620, "pg_trigger",
-     "oid tgrelid tgparentid tgname:name tgfoid:regproc tgenabled:char tgisinternal:bool"},
     {3602, "pg_ts_config", "oid cfgname:name cfgnamespace cfgowner cfgparser"},
     {3600, "pg_ts_dict",
      "oid dictname:name dictnamespace dictowner dicttemplate dictinitoption:text"},

@@ -8,6 +8,7 @@
 
 #include "sql/binder/binder.h"
 #include "sql/binder/view_upgrade.h"
+#include "sql/catalog/extensions.h"
 #include "sql/catalog/object_names.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/views.h"
@@ -126,9 +127,10 @@ Result<std::string> format_visible_expression(const StatementContext& context,
   if (sql.empty() || can_read_stored_sql(context)) return std::string(sql);
   ast::Expression root = TRY(parse_stored_expression(sql));
   visit_expressions(root, [&](ast::Expression& expression) {
-    // format_expression omits the schema of a function unless an extension has it.
     auto* call = std::get_if<ast::FunctionCall>(&expression.node);
-    if (call != nullptr && call->name.schema.empty()) call->name.schema = kPublicNamespace;
+    if (call != nullptr && call->name.schema.empty() &&
+        find_extension_of(call->name.name) != nullptr)
+      call->name.schema = kPublicNamespace;
     auto* cast = std::get_if<ast::Cast>(&expression.node);
     if (cast == nullptr) return;
     if (cast->type.schema.empty() && !is_built_in_type_name(cast->type.name))
@@ -146,7 +148,7 @@ Result<std::string> format_visible_expression(const StatementContext& context,
       literal->text = format_qualified_name(*context.catalog, *relation);
     }
   });
-  return format_expression(root);
+  return format_qualified_expression(root);
 }
 
 Result<std::string> format_view_query(StatementContext& context, const ViewSchema& view) {

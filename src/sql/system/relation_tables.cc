@@ -70,7 +70,7 @@ void add_pg_class(SystemObjects& objects) {
         [](const Item& item) { return is_stored_table(item) ? item.table->checks.size() : 0; }},
        {"relhasrules", kBool, false},
        // PostgreSQL enforces foreign keys by triggers, and psql looks for them only if this is set.
-       {"relhastriggers", kBool, &Item::has_foreign_key_relationship},
+       {"relhastriggers", kBool, &Item::has_triggers},
        {"relhassubclass", kBool, false},
        {"relrowsecurity", kBool, false},
        {"relforcerowsecurity", kBool, false},

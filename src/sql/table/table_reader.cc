@@ -112,10 +112,21 @@ void TableReader::open(StatementContext& context, const IndexRange& range, ScanD
     is_lookup_pending_ = true;
     return;
   }
-  KeyRange key_range = make_key_range(*table_, *index_, range, lookup_key_);
-  if (key_range.end && key_range.begin >= *key_range.end) return;
+  scan_keys(make_key_range(*table_, *index_, range, lookup_key_), direction);
+}
+
+std::optional<KeyRange> TableReader::get_key_range(const IndexRange& range) const {
+  if (compares_with_null(range)) return std::nullopt;
+  std::string prefix;
+  encode_prefix(*table_, *index_, range, prefix);
+  return make_key_range(*table_, *index_, range, prefix);
+}
+
+void TableReader::scan_keys(KeyRange keys, ScanDirection direction) {
+  close();
+  if (keys.end && keys.begin >= *keys.end) return;
   cursor_ =
-      scan_index(*context.transaction, *index_, std::move(key_range), direction, get_index_mode());
+      scan_index(*context_->transaction, *index_, std::move(keys), direction, get_index_mode());
   if (!index_->is_clustered() && !is_index_only_) {
     index_cursor_ = std::move(cursor_);
   }

@@ -70,6 +70,12 @@ class TableReader {
   // Returns the row last read. Valid until the next call on this reader, even across writes.
   [[nodiscard]] const StoredRow& get_stored_row() const { return stored_row_; }
 
+  // Returns the keys of the index entries in range, or nullopt if there can be none.
+  [[nodiscard]] std::optional<KeyRange> get_key_range(const IndexRange& range) const;
+  // Continues with the entries in keys. Requires that open was not a point lookup.
+  void scan_keys(KeyRange keys, ScanDirection direction);
+  [[nodiscard]] bool is_lookup_pending() const { return is_lookup_pending_; }
+
   // Must be called before the transaction ends. Harmless on a closed reader.
   void close();
 

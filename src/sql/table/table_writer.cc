@@ -11,6 +11,7 @@
 #include "sql/table/overflow.h"
 #include "sql/table/referenced_keys.h"
 #include "sql/table/row_format.h"
+#include "sql/table/statement_snapshot.h"
 
 namespace quorate {
 namespace {
@@ -244,6 +245,11 @@ Result<void> TableWriter::begin_change(StatementContext& context, StoredRow old_
   context.used_trees.record_write(*table_);
   context.transaction->record_row_lock(table_->get_clustered_index().tree, old_row.key,
                                        RowLockKind::kUpdate);
+  for (auto* snapshot = context.active_snapshot; snapshot != nullptr;
+       snapshot = snapshot->enclosing) {
+    if (ChangedRows* rows = snapshot->find_recorder(context, *table_))
+      TRY(rows->record_old_row(context, old_row));
+  }
   for (ProposalWriter& writer : proposal_writers_) {
     TRY(writer.read_old_row(context, old_row));
   }
@@ -252,6 +258,11 @@ Result<void> TableWriter::begin_change(StatementContext& context, StoredRow old_
 
 Result<void> TableWriter::finish_change(StatementContext& context, std::string_view old_key,
                                         StoredRow new_row) {
+  for (auto* snapshot = context.active_snapshot; snapshot != nullptr;
+       snapshot = snapshot->enclosing) {
+    ChangedRows* const rows = snapshot->find_recorder(context, *table_);
+    if (rows != nullptr && !new_row.key.empty()) TRY(rows->record_new_key(new_row.key));
+  }
   for (ProposalWriter& writer : proposal_writers_) {
     TRY(writer.apply_change(context, old_key, new_row));
   }

@@ -29,10 +29,76 @@ Result<void> transfer_in_do_block(SqlClient& client, const SqlDataset& dataset) 
   });
 }
 
+// While the trigger exists, the changes of each row of stock add up to its amount.
+constexpr const char* kSchema = R"(
+  CREATE TABLE stock (id int PRIMARY KEY, amount int);
+  CREATE TABLE stock_changes (id int, change int);
+  CREATE FUNCTION audit_stock() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+    INSERT INTO stock_changes VALUES (NEW.id, NEW.amount - coalesce(OLD.amount, 0));
+    RETURN NULL;
+  END $$;
+  CREATE FUNCTION add_to_account(account int, amount int) RETURNS int LANGUAGE sql AS
+    'UPDATE accounts SET balance = balance + amount WHERE id = account RETURNING amount')";
+
+constexpr const char* kSelectUnauditedStock = R"(
+  SELECT * FROM stock WHERE EXISTS (TABLE pg_trigger) AND
+    amount IS DISTINCT FROM (SELECT sum(change) FROM stock_changes WHERE id = stock.id))";
+
+// The function writes the table that its caller scans.
+Result<void> transfer_in_function(SqlClient& client, const SqlDataset& dataset) {
+  const std::size_t source = client.random.draw_index(dataset.account_count - 1);
+  const std::size_t target = source + client.random.draw_index(2);
+  return client.run_transaction([&] {
+    return client.write(fmt::format(
+        "SELECT 'account ' || id, add_to_account(id, CASE id WHEN {1} THEN 1 ELSE -1 END) "
+        "FROM accounts WHERE id BETWEEN {0} AND {0} + 1",
+        source, target));
+  });
+}
+
+Result<void> change_stock(SqlClient& client, const SqlDataset& /*dataset*/) {
+  const std::size_t id = client.random.draw_index(8);
+  TRY(client.run_transaction([&] {
+    return client.write(fmt::format(
+        "INSERT INTO stock VALUES ({}, 1) ON CONFLICT (id) DO UPDATE SET amount = stock.amount + 1",
+        id));
+  }));
+  return expect_no_rows(client, kSelectUnauditedStock);
+}
+
+// Each concurrent write must either be copied or fire the new trigger.
+Result<void> replace_audit_trigger(SqlClient& client, const SqlDataset& /*dataset*/) {
+  const std::size_t variant = client.random.draw_index(3);
+  return client.run_transaction([&]() -> Result<void> {
+    TRY(client.write("DROP TRIGGER IF EXISTS audit ON stock"));
+    if (variant == 0) return {};
+    TRY(
+        client.write(fmt::format("CREATE CONSTRAINT TRIGGER audit AFTER INSERT OR UPDATE ON stock "
+                                 "INITIALLY {} FOR EACH ROW EXECUTE FUNCTION audit_stock()",
+                                 variant == 1 ? "IMMEDIATE" : "DEFERRED")));
+    TRY(client.write("DELETE FROM stock_changes"));
+    return client.write("INSERT INTO stock_changes TABLE stock");
+  });
+}
+
+Result<void> create_tables(SqlClient& client, const SqlDataset& dataset) {
+  TRY(get_sql_workload().create_tables(client, dataset));
+  TRY(client.query(fmt::format("DO $schema$ BEGIN {}; END $schema$", kSchema)));
+  return {};
+}
+
+Result<void> verify_tables(SqlClient& client, const SqlDataset& dataset) {
+  TRY(get_sql_workload().verify_tables(client, dataset));
+  return expect_no_rows(client, kSelectUnauditedStock);
+}
+
 std::vector<SqlProgram> list_programs() {
   const std::span<const SqlProgram> sql_programs = get_sql_workload().programs;
   std::vector<SqlProgram> programs(sql_programs.begin(), sql_programs.end());
   programs.push_back({"transfer_in_do_block", transfer_in_do_block, 1, "23514"});
+  programs.push_back({"transfer_in_function", transfer_in_function, 1, "23514"});
+  programs.push_back({"change_stock", change_stock, 1, ""});
+  programs.push_back({"replace_audit_trigger", replace_audit_trigger, 0.3, ""});
   return programs;
 }
 
@@ -42,6 +108,8 @@ SqlWorkload get_plpgsql_workload() {
   static const std::vector<SqlProgram> kPrograms = list_programs();
   SqlWorkload workload = get_sql_workload();
   workload.programs = kPrograms;
+  workload.create_tables = create_tables;
+  workload.verify_tables = verify_tables;
   return workload;
 }
 

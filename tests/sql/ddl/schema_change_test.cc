@@ -204,7 +204,7 @@ TEST_F(SchemaChangeTest, DropLeavesOnlyTheCatalogHeaderAndTheLocale) {
 
 TEST_F(SchemaChangeTest, UnsupportedStatementsNameTheirFeature) {
   for (const auto& [sql, feature] : std::vector<std::pair<std::string, std::string>>{
-           {"create or replace function f() returns int return 1", "CREATE OR REPLACE FUNCTION"},
+           {"create or replace rule r as on insert to t do nothing", "CREATE OR REPLACE RULE"},
            {"CREATE TEMP TABLE t ()", "temporary"},
            {"CREATE TABLE t (a int UNIQUE DEFERRABLE)", "deferrable"},
            {"LOCK items", "LOCK TABLE"}}) {

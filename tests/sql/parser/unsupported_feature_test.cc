@@ -10,13 +10,11 @@ TEST(UnsupportedFeatureTest, ErrorNamesTheFeature) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"TABLE pg_policies", "pg_policies"},
       {"TABLE pg_catalog.pg_replication_slots", "pg_replication_slots"},
-      {"SELECT proargnames FROM pg_proc", "proargnames"},
+      {"SELECT provariadic FROM pg_proc", "provariadic"},
       {"SELECT (SELECT c.relfilenode) FROM pg_class c", "relfilenode"},
       {"ALTER TABLE t ENABLE ROW LEVEL SECURITY", "ROW LEVEL SECURITY"},
       {"ALTER TABLE t REPLICA IDENTITY FULL", "REPLICA IDENTITY"},
       {"ALTER TABLE t ATTACH PARTITION p DEFAULT", "ATTACH PARTITION"},
-      {"CREATE CONSTRAINT TRIGGER g AFTER INSERT ON t FOR EACH ROW EXECUTE FUNCTION f()",
-       "CREATE CONSTRAINT TRIGGER is"},
       {"CREATE EVENT TRIGGER g ON sql_drop EXECUTE FUNCTION f()", "CREATE EVENT TRIGGER is"},
       {"REFRESH MATERIALIZED VIEW v", "REFRESH MATERIALIZED VIEW is"},
       {"DROP TEXT SEARCH DICTIONARY d", "DROP TEXT SEARCH DICTIONARY is"},
@@ -32,7 +30,7 @@ TEST(UnsupportedFeatureTest, NameThatPostgresLacksIsUndefined) {
   LocalDatabase database;
   EXPECT_EQ(database.execute("TABLE pg_missing").sqlstate, "42P01");
   EXPECT_EQ(database.execute("SELECT relhasoids FROM pg_class").sqlstate, "42703");
-  EXPECT_EQ(database.execute("SELECT s.proargnames FROM pg_proc, (SELECT) s").sqlstate, "42703");
+  EXPECT_EQ(database.execute("SELECT s.provariadic FROM pg_proc, (SELECT) s").sqlstate, "42703");
   EXPECT_THAT(database.query_column("SELECT to_regclass('pg_policies')"),
               testing::ElementsAre("NULL"));
 }

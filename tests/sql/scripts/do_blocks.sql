@@ -194,9 +194,5 @@ DO $$ DECLARE c CURSOR FOR SELECT 1; BEGIN END $$;
 DO $$ DECLARE c CURSOR FOR SELECT 1; BEGIN FOR r IN c LOOP END LOOP; END $$;
 DO $$ DECLARE c refcursor; BEGIN OPEN c FOR SELECT 1; END $$;
 DO $$ DECLARE a int[]; BEGIN a[1] := 2; END $$;
-DO $$ DECLARE r record; BEGIN SELECT 1 AS a INTO r; r.a := 2; END $$;
-DO $$ DECLARE p pair; BEGIN SELECT 1, 2 INTO p; END $$;
-DO $$ DECLARE r record := ROW(1); BEGIN END $$;
-DO $$ DECLARE r record; BEGIN SELECT 1 AS a INTO r; PERFORM r.*; END $$;
 
 EXECUTE drain;

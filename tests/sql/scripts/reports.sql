@@ -51,7 +51,7 @@ SELECT details[true] FROM charges;
 
 -- unsupported
 TABLE pg_stat_database;
-TABLE information_schema.routines;
+TABLE information_schema.parameters;
 
 -- A subquery names its column, also through a wildcard.
 SELECT (VALUES (1)), (SELECT * FROM (SELECT max(id) FROM charges) latest)::text;

@@ -1,32 +1,16 @@
-#include "sql/context/session_context.h"
 #include "tests/sql/session/session_fixture.h"
 
 namespace quorate {
 namespace {
 
-// Runs the statement arguments[0] with the parameter arguments[1], and returns its row count.
-Result<Value> run_nested_statement(StatementContext& context, std::span<const Value> arguments) {
-  auto& session = static_cast<SessionContext&>(context);
-  const NestedStatement statement{
-      .parsed = TRY(session.shared.statements.get_statement(arguments[0].get_string(),
-                                                            std::array{get_oid(TypeId::kInt4)})),
-      .parameters = arguments.subspan(1)};
-  const NestedResult result = TRY(session.nested->execute_statement(
-      statement, [](std::span<const Value>) -> Result<bool> { return true; }));
-  return Value::from_integer(static_cast<std::int64_t>(result.row_count));
-}
-
 class NestedStatementTest : public SessionFixture {
  protected:
   NestedStatementTest() {
-    database_.get_system_objects().add_function(
-        {.name = "run_nested",
-         .argument_types = {{TypeId::kText}, {TypeId::kInt4}},
-         .result_type = {TypeId::kInt4},
-         .is_volatile = true,
-         .is_writing = true,
-         .is_modifying = true,
-         .evaluate = run_nested_statement});
+    session_.run_statements(
+        "CREATE FUNCTION run_nested(statement text, parameter int) RETURNS int LANGUAGE plpgsql AS "
+        "$$ "
+        "DECLARE total int; BEGIN EXECUTE statement USING parameter; GET DIAGNOSTICS total = "
+        "ROW_COUNT; RETURN total; END $$");
     session_.run_statements(
         "CREATE TABLE depots (id int PRIMARY KEY, total int); INSERT INTO depots VALUES (1, 0), "
         "(2, 0);"
@@ -67,15 +51,74 @@ TEST_F(NestedStatementTest, CallerKeepsItsPendingEvents) {
   EXPECT_THAT(session_.select_rows("TABLE parcels"), has_responses());
 }
 
-TEST_F(NestedStatementTest, ScanPermitsReadsButAWritePermitsNoTable) {
-  EXPECT_THAT(session_.select_rows(
-                  "SELECT run_nested('SELECT FROM parcels WHERE depot_id = $1', id) FROM depots"),
-              has_responses("2", "1"));
-  for (const char* sql : {"SELECT run_nested('INSERT INTO depots VALUES ($1 + 2)', id) FROM depots",
-                          "UPDATE depots SET total = run_nested('TABLE depots', 0)",
-                          "SELECT run_nested('COMMIT', 0)"}) {
+TEST_F(NestedStatementTest, UnsupportedUsesFail) {
+  session_.run_statements(
+      "CREATE FUNCTION twice(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 * 2';"
+      "CREATE VIEW doubled AS SELECT twice(id) FROM depots;"
+      "CREATE FUNCTION lower(varchar) RETURNS text LANGUAGE sql AS 'SELECT $1'");
+  for (const char* sql :
+       {"SELECT run_nested('COMMIT', 0)",
+        "UPDATE depots SET total = run_nested('CREATE TABLE docks ()', 0)",
+        "CREATE TABLE docks AS SELECT run_nested('DELETE FROM parcels', 0)",
+        "CREATE INDEX ON depots (twice(total))",
+        "ALTER TABLE depots ADD doubled int GENERATED ALWAYS AS (twice(id)) STORED",
+        "ALTER FUNCTION twice RENAME TO double",
+        "CREATE FUNCTION twice(int8) RETURNS int LANGUAGE sql AS 'SELECT 1'",
+        "SELECT lower('A'::varchar)", "CREATE FUNCTION one() RETURNS int RETURN 1",
+        "CREATE TRIGGER a AFTER INSERT ON depots REFERENCING NEW TABLE n EXECUTE FUNCTION f()"}) {
     EXPECT_THAT(session_.execute_query(sql), has_responses("ERROR 0A000")) << sql;
   }
+}
+
+TEST_F(NestedStatementTest, ScanKeepsItsSnapshotUnderReadCommitted) {
+  for (const char* mode : {"READ ONLY", "READ WRITE"}) {
+    session_.run_statements(fmt::format("BEGIN ISOLATION LEVEL READ COMMITTED, {}", mode));
+    EXPECT_THAT(session_.select_rows(
+                    "SELECT run_nested('SELECT FROM parcels WHERE depot_id = $1', id) FROM depots"),
+                has_responses("2", "1"));
+    session_.run_statements("COMMIT");
+  }
+}
+
+class TriggerTest : public NestedStatementTest {
+ protected:
+  TriggerTest() {
+    session_.run_statements(
+        "CREATE TABLE audit (name text, total int);"
+        "CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ "
+        "BEGIN INSERT INTO audit VALUES (TG_NAME, NEW.total); RETURN NEW; END $$");
+  }
+
+  void expect_one_audit_of_total(int total) {
+    EXPECT_THAT(session_.select_rows(
+                    "SELECT total, string_agg(name, '' ORDER BY name) FROM audit GROUP BY 1"),
+                has_responses(fmt::format("{}|abd", total)));
+  }
+
+  static constexpr std::string_view kUpdate = "UPDATE depots SET total = total + 1 WHERE id = 1";
+  static constexpr std::string_view kCreateTriggers =
+      "CREATE TRIGGER b BEFORE UPDATE OF total ON depots FOR EACH ROW WHEN (NEW.total <> 10) "
+      "EXECUTE FUNCTION audit();"
+      "CREATE TRIGGER a AFTER UPDATE ON depots FOR EACH ROW WHEN (NEW.total <> 10) EXECUTE "
+      "FUNCTION audit();"
+      "CREATE CONSTRAINT TRIGGER d AFTER UPDATE ON depots INITIALLY DEFERRED FOR EACH ROW WHEN "
+      "(NEW.total <> 10) EXECUTE FUNCTION audit()";
+};
+
+TEST_F(TriggerTest, ReexecutionFiresEachTriggerOnce) {
+  session_.run_statements(kCreateTriggers);
+  run_before_commit([&] { peer_.run_statements("UPDATE depots SET total = 10"); });
+  session_.run_statements(kUpdate);
+  expect_one_audit_of_total(11);
+}
+
+TEST_F(TriggerTest, ReplayFiresEachTriggerOnce) {
+  session_.run_statements(kCreateTriggers);
+  session_.run_statements("SET quorate.on_conflict = replay");
+  session_.run_statements(fmt::format("BEGIN; {}", kUpdate));
+  peer_.run_statements("UPDATE depots SET total = 10");
+  session_.run_statements("COMMIT");
+  expect_one_audit_of_total(11);
 }
 
 TEST_F(NestedStatementTest, RecursionIsBounded) {

@@ -20,6 +20,7 @@ std::map<std::string, Workload> define_services_features();
 Workload define_hot_rows();
 
 Workload define_tpcc();
+Workload define_tpcc_functions();
 Workload define_tpcc_foreign_keys();
 
 Workload define_inserts();

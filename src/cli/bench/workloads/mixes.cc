@@ -42,6 +42,16 @@ Mix define_services_mix(const std::string& feature) {
           .isolation_level = "read committed"};
 }
 
+Mix define_tpcc_mix(const char* feature, double interactive_percent) {
+  return {.weights = {{"new_order", 45},
+                      {"payment", 43},
+                      {"order_status", 4},
+                      {"delivery", 4},
+                      {"stock_level", 4}},
+          .features = {feature},
+          .interactive_percent = interactive_percent};
+}
+
 }  // namespace
 
 const std::map<std::string, Mix>& get_mixes() {
@@ -59,14 +69,8 @@ const std::map<std::string, Mix>& get_mixes() {
       {"regional", {.weights = {{"scan", 65}, {"book", 25}}}},
       {"hot", {.weights = {{"hot", 1}}}},
       {"counters", {.weights = {{"counters", 1}}}},
-      {"tpcc",
-       {.weights = {{"new_order", 45},
-                    {"payment", 43},
-                    {"order_status", 4},
-                    {"delivery", 4},
-                    {"stock_level", 4}},
-        .features = {"tpcc"},
-        .interactive_percent = 100}},
+      {"tpcc", define_tpcc_mix("tpcc", /*interactive_percent=*/100)},
+      {"tpcc-functions", define_tpcc_mix("tpcc-functions", /*interactive_percent=*/0)},
       {"inserts",
        {.weights = {{"serial", 1}, {"identity", 1}, {"hidden", 1}},
         .features = {"inserts"},

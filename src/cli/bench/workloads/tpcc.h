@@ -56,6 +56,24 @@ class RandomValues {
   std::uint64_t state_;
 };
 
+struct District {
+  std::int64_t warehouse_id = 0;
+  std::int64_t id = 0;
+};
+
+struct OrderLine {
+  std::int64_t item_id = 0;
+  std::int64_t supply_warehouse_id = 0;
+  std::int64_t quantity = 0;
+
+  auto operator<=>(const OrderLine&) const = default;
+};
+
+std::vector<OrderLine> draw_order_lines(RandomValues& random, const Variables& variables);
+// Returns that of a customer who pays at district.
+District draw_customer_district(RandomValues& random, const Variables& variables,
+                                District district);
+
 std::map<std::string, TransactionClass> define_classes();
 
 }  // namespace quorate::bench::tpcc

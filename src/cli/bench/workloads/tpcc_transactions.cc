@@ -20,31 +20,6 @@ std::int64_t draw_warehouse_id(RandomValues& random, const Variables& variables,
   return (variables.region_id + random.draw_uniform(1, count - 1)) % count + 1;
 }
 
-struct District {
-  std::int64_t warehouse_id = 0;
-  std::int64_t id = 0;
-};
-
-struct OrderLine {
-  std::int64_t item_id = 0;
-  std::int64_t supply_warehouse_id = 0;
-  std::int64_t quantity = 0;
-
-  auto operator<=>(const OrderLine&) const = default;
-};
-
-std::vector<OrderLine> draw_order_lines(RandomValues& random, const Variables& variables) {
-  std::vector<OrderLine> lines(random.draw_line_count());
-  for (OrderLine& line : lines) {
-    line = {random.draw_item_id(), draw_warehouse_id(random, variables, 1),
-            random.draw_uniform(1, 10)};
-  }
-  // A common order of the stock rows avoids deadlocks on a server that locks them.
-  std::ranges::sort(lines);
-  if (random.draw_bernoulli(1)) lines.back().item_id = kItemCount + 1;
-  return lines;
-}
-
 Result<Completion> add_order_line(ProcedureSession& session, District district,
                                   const std::string& order_id, int line_number,
                                   const OrderLine& line) {
@@ -131,10 +106,7 @@ Result<Completion> run_payment(ProcedureSession& session, const Variables& varia
   constexpr std::size_t kMaxCustomerDataLength = 500;
   RandomValues random(variables);
   const District district = {get_warehouse_id(variables), random.draw_district_id()};
-  District customer_district = {draw_warehouse_id(random, variables, 15), district.id};
-  if (customer_district.warehouse_id != district.warehouse_id) {
-    customer_district.id = random.draw_district_id();
-  }
+  const District customer_district = draw_customer_district(random, variables, district);
   const std::string amount = random.draw_amount(100, 500'000);
 
   TRY(session.execute_on_row("UPDATE warehouse SET w_ytd = w_ytd + {} WHERE w_id = {}", amount,
@@ -259,6 +231,25 @@ Result<Completion> run_stock_level(ProcedureSession& session, const Variables& v
 }
 
 }  // namespace
+
+std::vector<OrderLine> draw_order_lines(RandomValues& random, const Variables& variables) {
+  std::vector<OrderLine> lines(random.draw_line_count());
+  for (OrderLine& line : lines) {
+    line = {random.draw_item_id(), draw_warehouse_id(random, variables, 1),
+            random.draw_uniform(1, 10)};
+  }
+  // A common order of the stock rows avoids deadlocks on a server that locks them.
+  std::ranges::sort(lines);
+  if (random.draw_bernoulli(1)) lines.back().item_id = kItemCount + 1;
+  return lines;
+}
+
+District draw_customer_district(RandomValues& random, const Variables& variables,
+                                District district) {
+  const std::int64_t warehouse_id = draw_warehouse_id(random, variables, 15);
+  return {warehouse_id,
+          warehouse_id == district.warehouse_id ? district.id : random.draw_district_id()};
+}
 
 std::map<std::string, TransactionClass> define_classes() {
   return {{kNewOrderClass, {.procedure = run_new_order, .commit_count_name = "new_order"}},

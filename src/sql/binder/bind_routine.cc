@@ -1,0 +1,313 @@
+#include "sql/binder/bind_routine.h"
+
+#include <algorithm>
+
+#include "sql/binder/bind_comparison.h"
+#include "sql/binder/bind_record.h"
+#include "sql/binder/bind_window.h"
+#include "sql/binder/coercion.h"
+#include "sql/catalog/extensions.h"
+#include "sql/catalog/object_names.h"
+#include "sql/parser/parser.h"
+#include "types/overload.h"
+
+namespace quorate::binder {
+namespace {
+
+// A routine whose parameters fit the number and names of the arguments of a call.
+struct Candidate {
+  const RoutineSchema* routine = nullptr;
+  // For each argument, an index into RoutineSchema::parameters.
+  std::vector<std::size_t> parameter_indexes;
+  Overload overload;
+  // The last arguments are the elements of a VARIADIC parameter.
+  bool collects_arguments = false;
+};
+
+std::optional<Candidate> match_parameters(const RoutineSchema& routine,
+                                          const ast::FunctionCall& call,
+                                          std::size_t argument_count) {
+  std::vector<std::size_t> unmatched_indexes;
+  for (std::size_t index = 0; index < routine.parameters.size(); ++index) {
+    if (routine.takes_argument(routine.parameters[index])) unmatched_indexes.push_back(index);
+  }
+  Candidate candidate{.routine = &routine, .overload = {.result_type = routine.result_type.id}};
+  const std::size_t positional_count = argument_count - call.argument_names.size();
+  for (std::size_t position = 0; position < argument_count; ++position) {
+    const auto index = std::ranges::find_if(unmatched_indexes, [&](std::size_t other) {
+      return position < positional_count ||
+             routine.parameters[other].name == call.argument_names[position - positional_count];
+    });
+    if (index == unmatched_indexes.end()) return std::nullopt;
+    const RoutineParameter& parameter = routine.parameters[*index];
+    candidate.collects_arguments = parameter.mode == ParameterMode::kVariadic && !call.is_variadic;
+    if (candidate.collects_arguments && !call.argument_names.empty()) return std::nullopt;
+    candidate.parameter_indexes.push_back(*index);
+    candidate.overload.parameter_types.push_back(parameter.type.id);
+    if (candidate.collects_arguments) {
+      candidate.overload.parameter_types.back() = parameter.type.id == TypeId::kAnyArray
+                                                      ? TypeId::kAnyElement
+                                                      : get_scalar_type(parameter.type.id);
+    }
+    if (!candidate.collects_arguments || position + 1 == argument_count)
+      unmatched_indexes.erase(index);
+  }
+  const auto lacks_default = [&](std::size_t index) {
+    return routine.parameters[index].default_sql.empty();
+  };
+  if (std::ranges::any_of(unmatched_indexes, lacks_default)) return std::nullopt;
+  return candidate;
+}
+
+// Defaults and VARIADIC can give several candidates the same parameter types. The earlier namespace
+// then wins, and within one a routine that is not variadic.
+Result<Candidate> select_candidate(const Catalog& catalog, const ast::FunctionCall& call,
+                                   std::span<const RoutineSchema* const> routines,
+                                   std::span<const TypeId> types) {
+  std::vector<Candidate> candidates;
+  std::vector<Overload> overloads;
+  std::vector<bool> is_ambiguous;
+  for (const RoutineSchema* routine : routines) {
+    const std::optional<Candidate> candidate = match_parameters(*routine, call, types.size());
+    if (!candidate) continue;
+    const std::size_t index = std::ranges::find(overloads, candidate->overload.parameter_types,
+                                                &Overload::parameter_types) -
+                              overloads.begin();
+    if (index == candidates.size()) {
+      candidates.push_back(*candidate);
+      overloads.push_back(candidate->overload);
+      is_ambiguous.push_back(false);
+    } else if (catalog.get_namespace_id_of(routine->id) ==
+                   catalog.get_namespace_id_of(candidates[index].routine->id) &&
+               (!candidate->collects_arguments || candidates[index].collects_arguments)) {
+      is_ambiguous[index] = candidate->collects_arguments == candidates[index].collects_arguments;
+      candidates[index] = *candidate;
+    }
+  }
+  const std::size_t index =
+      TRY(select_overload(call.name.name, CallSyntax::kFunction, overloads, types)).index;
+  if (!is_ambiguous[index]) return candidates[index];
+  return make_error(ErrorCode::kAmbiguousFunction, "{} is not unique",
+                    describe_call(call.name.name, CallSyntax::kFunction, types));
+}
+
+// Returns the parameter types of the built-in function that the call resolves to, if there is one.
+std::optional<std::vector<TypeId>> find_built_in_overload(const Catalog& catalog,
+                                                          const ast::FunctionCall& call,
+                                                          std::span<const TypeId> types) {
+  const AvailableExtension* const extension = find_extension_of(call.name.name);
+  if (call.is_procedure || call.is_variadic || !call.argument_names.empty() ||
+      (extension == nullptr ? !call.name.schema.empty()
+                            : find_installed_extension(catalog, extension) == nullptr)) {
+    return std::nullopt;
+  }
+  if (const Result<Function> function = resolve_function(call.name.name, types)) {
+    return std::vector(function->argument_types.begin(), function->argument_types.end());
+  }
+  for (const SystemFunction& function :
+       catalog.get_system_objects().find_functions(call.name.name)) {
+    Overload overload{.result_type = function.result_type.id};
+    std::ranges::transform(function.argument_types, std::back_inserter(overload.parameter_types),
+                           &Type::id);
+    if (select_overload("", CallSyntax::kFunction, {&overload, 1}, types))
+      return overload.parameter_types;
+  }
+  return std::nullopt;
+}
+
+// Returns what a polymorphic type stands for in the call, and any other type itself.
+Result<Type> instantiate_type(Type type, Overload overload,
+                              std::span<const TypeId> argument_types) {
+  if (!is_polymorphic_type(type.id)) return type;
+  overload.result_type = type.id;
+  return TRY(select_overload("", CallSyntax::kFunction, {&overload, 1}, argument_types))
+      .signature.result_type;
+}
+
+Result<Expression> bind_default(StatementState& state, const RoutineParameter& parameter) {
+  const StoredSqlScope stored_sql(state.context);
+  // The positions are not in the traced statement.
+  BindingTrace* const trace = std::exchange(state.trace, nullptr);
+  Result<Expression> value =
+      parse_expression(parameter.default_sql).and_then([&](const ast::Expression& syntax) {
+        return bind_expression({.state = state,
+                                .scope = Scope(),
+                                .name = "DEFAULT expressions",
+                                .allows_subqueries_and_parameters = false},
+                               syntax);
+      });
+  state.trace = trace;
+  return value;
+}
+
+// Takes the value of one parameter from arguments, or else from its default.
+Result<Expression> take_argument(StatementState& state, const Candidate& candidate,
+                                 std::size_t parameter_index, Type type,
+                                 std::vector<Expression>& arguments) {
+  const RoutineParameter& parameter = candidate.routine->parameters[parameter_index];
+  const bool is_collected =
+      candidate.collects_arguments && parameter.mode == ParameterMode::kVariadic;
+  const Type value_type = is_collected ? Type{get_scalar_type(type.id)} : type;
+  std::vector<Expression> values;
+  for (std::size_t index = 0; index < arguments.size(); ++index) {
+    if (candidate.parameter_indexes[index] != parameter_index) continue;
+    values.push_back(TRY(coerce_expression(state, std::move(arguments[index]), value_type)));
+  }
+  if (!parameter.is_input()) return plan::make_expression(plan::Constant{}, type);
+  if (is_collected) return make_array(value_type, std::move(values));
+  if (!values.empty()) return std::move(values.front());
+  return coerce_assignment(state, TRY(bind_default(state, parameter)), type, "the parameter");
+}
+
+void record_call_outputs(const Candidate& candidate, std::span<const Expression> arguments,
+                         Plan& plan) {
+  auto& outputs = plan.call_outputs.emplace();
+  for (std::size_t index = 0; index < candidate.routine->parameters.size(); ++index) {
+    if (!candidate.routine->parameters[index].is_output()) continue;
+    const std::size_t position =
+        std::ranges::find(candidate.parameter_indexes, index) - candidate.parameter_indexes.begin();
+    const auto* parameter = position < arguments.size()
+                                ? arguments[position].get_if<plan::ParameterReference>()
+                                : nullptr;
+    outputs.push_back(parameter == nullptr ? std::nullopt : std::optional(parameter->index));
+  }
+}
+
+void record_call(StatementState& state, const RoutineSchema& routine, int position) {
+  if (routine.volatility == RoutineVolatility::kVolatile) {
+    ++state.volatile_call_count;
+    state.plan.calls_volatile_routine = true;
+  } else {
+    state.plan.calls_stable_routine = true;
+  }
+  if (state.trace == nullptr) return;
+  state.trace->named_objects.push_back(routine.id);
+  if (state.current_view != nullptr) return;
+  state.trace->namespace_names[position] = state.context.catalog->get_namespace_of(routine.id);
+  state.trace->routine_positions.insert(position);
+}
+
+std::vector<RecordField> list_output_fields(const RoutineSchema& routine, const RoutineCall& call) {
+  std::vector<RecordField> fields;
+  for (std::size_t index = 0; index < routine.parameters.size(); ++index) {
+    const RoutineParameter& parameter = routine.parameters[index];
+    if (!parameter.is_output()) continue;
+    fields.push_back(
+        {parameter.name.empty() ? fmt::format("column{}", fields.size() + 1) : parameter.name,
+         call.parameter_types[index]});
+  }
+  return fields;
+}
+
+Result<Expression> make_routine_call(StatementState& state, const Candidate& candidate,
+                                     std::vector<Expression>& arguments) {
+  const RoutineSchema& routine = *candidate.routine;
+  const std::vector<TypeId> types = get_type_ids(arguments);
+  RoutineCall call{.id = routine.id};
+  call.result_type = TRY(instantiate_type(routine.result_type, candidate.overload, types));
+  Expression result{.type = call.result_type};
+  for (std::size_t index = 0; index < routine.parameters.size(); ++index) {
+    const Type type =
+        TRY(instantiate_type(routine.parameters[index].type, candidate.overload, types));
+    call.parameter_types.push_back(type);
+    if (!routine.takes_argument(routine.parameters[index])) continue;
+    result.operands.push_back(TRY(take_argument(state, candidate, index, type, arguments)));
+  }
+  if (routine.has_output_record()) {
+    call.output_fields = list_output_fields(routine, call);
+    result.type = make_record_type(state, call.output_fields);
+  }
+  const auto function = std::make_shared<const SystemFunction>(SystemFunction{
+      .name =
+          format_qualified_name(state.context.catalog->get_namespace_of(routine.id), routine.name),
+      .is_strict = routine.is_strict,
+      .is_volatile = routine.volatility == RoutineVolatility::kVolatile,
+      .routine = std::move(call)});
+  result.node = plan::SystemCall{function.get(), function};
+  return result;
+}
+
+Result<void> check_callable(const RoutineSchema& routine, const ast::FunctionCall& call) {
+  if (routine.kind == RoutineKind::kTriggerFunction) {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      "trigger function {} can only be called by a trigger", routine.name);
+  }
+  if (call.is_procedure == (routine.kind == RoutineKind::kProcedure)) return {};
+  return make_error(ErrorCode::kWrongObjectType, "{} is a {}; use {}", routine.name,
+                    routine.get_kind_name(), call.is_procedure ? "SELECT" : "CALL");
+}
+
+}  // namespace
+
+std::vector<const RoutineSchema*> list_candidate_routines(const StatementState& state,
+                                                          const ast::FunctionCall& call) {
+  const auto& [schema, name, position] = call.name;
+  std::vector<const RoutineSchema*> routines =
+      state.context.catalog->list_routines(schema, name, state.context.get_search_path());
+  if (!routines.empty() && schema.empty() && !call.is_procedure &&
+      (is_aggregate_name(name) || is_window_function_name(name) || is_set_function_name(name))) {
+    routines.clear();
+  }
+  return routines;
+}
+
+bool may_call_set_routine(const StatementState& state, const ast::FunctionCall& call) {
+  return std::ranges::any_of(list_candidate_routines(state, call), &RoutineSchema::returns_set);
+}
+
+Result<std::optional<Expression>> try_bind_routine_call(StatementState& state,
+                                                        const ast::FunctionCall& call,
+                                                        std::vector<Expression>& arguments) {
+  const std::vector<const RoutineSchema*> routines = list_candidate_routines(state, call);
+  if (routines.empty() && !call.is_procedure) return std::nullopt;
+  const Catalog& catalog = *state.context.catalog;
+  const std::vector<TypeId> types = get_type_ids(arguments);
+  const Result<Candidate> candidate = select_candidate(catalog, call, routines, types);
+  // A new routine must not capture a call in stored SQL, such as that of an index.
+  if (const auto built_in_types = find_built_in_overload(catalog, call, types)) {
+    if (!candidate || state.context.is_binding_stored_sql) return std::nullopt;
+    const std::array overloads{Overload{*built_in_types, TypeId::kVoid}, candidate->overload};
+    const auto selected = select_overload("", CallSyntax::kFunction, overloads, types);
+    if (!selected || selected->index == 0) return std::nullopt;
+    return make_unsupported_error(fmt::format(
+        "calling {} without its schema, although a built-in function accepts the arguments,",
+        call.name.name));
+  }
+  if (!candidate) return Failure(candidate.error());
+  TRY(check_callable(*candidate->routine, call));
+  record_call(state, *candidate->routine, call.name.position);
+  if (call.is_procedure) record_call_outputs(*candidate, arguments, state.plan);
+  return make_routine_call(state, *candidate, arguments);
+}
+
+const RoutineSchema* find_called_routine(const StatementState& state,
+                                         const Expression& expression) {
+  const auto* call = expression.get_if<plan::SystemCall>();
+  if (call == nullptr) return nullptr;
+  const std::optional<RoutineCall>& routine = call->function->routine;
+  return routine ? state.context.catalog->find_object<RoutineSchema>(routine->id) : nullptr;
+}
+
+plan::SetFunctionCall make_set_routine_call(StatementState& state, Expression call) {
+  const RoutineSchema& routine = *find_called_routine(state, call);
+  plan::SetFunctionCall result{.name = routine.name};
+  std::vector<SetFunctionColumn>& columns = result.function.columns;
+  if (const std::optional<RoutineCall>& bound =
+          call.get_if<plan::SystemCall>()->function->routine) {
+    for (const RecordField& field : bound->output_fields) {
+      columns.push_back({field.name, field.type.id});
+    }
+  }
+  if (columns.empty()) columns.push_back({get_result_column_name(routine), call.type.id});
+  result.first_slot = state.allocate_slots(columns.size());
+  result.arguments.push_back(std::move(call));
+  return result;
+}
+
+std::string_view get_result_column_name(const RoutineSchema& routine) {
+  const auto output = std::ranges::find_if(routine.parameters, &RoutineParameter::is_output);
+  return output == routine.parameters.end() || routine.has_output_record() ? std::string_view()
+                                                                           : output->name;
+}
+
+}  // namespace quorate::binder

@@ -1,0 +1,125 @@
+#include "sql/executor/row_modifier.h"
+
+#include <algorithm>
+
+#include "sql/catalog/default_format_scope.h"
+#include "sql/evaluator/evaluator.h"
+#include "sql/table/constraint_violation.h"
+#include "sql/table/row_format.h"
+
+namespace quorate::executor {
+namespace {
+
+using Kind = plan::Modify::Kind;
+
+TableTriggers make_triggers(const plan::Modify& modify, Kind kind) {
+  if (kind == Kind::kUpdate) return {*modify.table, TriggerEvent::kUpdate, modify.updated_columns};
+  return {*modify.table, kind == Kind::kInsert ? TriggerEvent::kInsert : TriggerEvent::kDelete};
+}
+
+// Equal values can differ, as 1.0 and 1.00 do.
+bool have_same_encoding(Type type, const Value& left, const Value& right) {
+  std::string left_field;
+  std::string right_field;
+  append_value_field(type, left, left_field);
+  append_value_field(type, right, right_field);
+  return left_field == right_field;
+}
+
+}  // namespace
+
+RowModifier::RowModifier(Frame& frame, WriteQueue& queue, const plan::Modify& modify, Kind kind,
+                         const plan::NewRow& new_row)
+    : frame_(frame),
+      queue_(queue),
+      modify_(modify),
+      kind_(kind),
+      new_row_(new_row),
+      triggers_(make_triggers(modify, kind)) {
+  const TableSchema& table = *modify.table;
+  if (kind != Kind::kDelete)
+    row_ = std::span(frame.slots).subspan(new_row.first_slot, table.columns.size());
+  const auto is_generated = [&](const plan::Assignment& assignment) {
+    const std::size_t index = assignment.slot - new_row.first_slot;
+    return index < table.columns.size() && table.columns[index].is_generated();
+  };
+  generated_index_ =
+      std::ranges::find_if(new_row.assignments, is_generated) - new_row.assignments.begin();
+  if (kind != Kind::kInsert && !triggers_.is_empty())
+    decoder_.emplace(table, ColumnMask(table.columns.size(), true));
+}
+
+Result<bool> RowModifier::prepare_row(StoredRow old_row) {
+  const std::span<const plan::Assignment> assignments = new_row_.assignments;
+  TRY(evaluate_assignments(frame_, assignments.first(generated_index_)));
+  if (triggers_.has_row_triggers(/*is_before=*/true) && !TRY(fire_before_triggers(old_row)))
+    return false;
+  if (generated_index_ < assignments.size()) {
+    const DefaultFormatScope default_formats(*frame_.context);
+    TRY(evaluate_assignments(frame_, assignments.subspan(generated_index_)));
+  }
+  if (new_row_.checks.empty()) return true;
+  TRY(check_not_null(*frame_.context, *modify_.table, row_));
+  for (const plan::RowCheck& check : new_row_.checks) {
+    if (TRY(evaluate_condition(frame_, check.condition)) != Truth::kFalse) continue;
+    return make_check_violation(*frame_.context, *modify_.table, *check.constraint, row_);
+  }
+  return true;
+}
+
+Result<bool> RowModifier::write_row(StoredRow old_row) {
+  if (!triggers_.has_row_triggers(/*is_before=*/false))
+    return queue_.write_row(kind_, old_row, row_);
+  if (kind_ != Kind::kInsert && find_row_change(frame_, *modify_.table, old_row.key)) return false;
+  const Value old_values = TRY(decode_old_row(old_row));
+  TRY(queue_.write_row(kind_, old_row, row_));
+  TRY(triggers_.queue_after_row(*frame_.context, old_values, copy_new_row()));
+  return true;
+}
+
+Result<bool> RowModifier::fire_before_triggers(StoredRow old_row) {
+  const TableSchema& table = *modify_.table;
+  if (kind_ != Kind::kInsert && find_row_change(frame_, table, old_row.key)) return false;
+  for (const plan::Assignment& assignment :
+       std::span(new_row_.assignments).subspan(generated_index_)) {
+    frame_.slots[assignment.slot] = Value();
+  }
+  const Value result =
+      TRY(triggers_.fire_before_row(*frame_.context, TRY(decode_old_row(old_row)), copy_new_row()));
+  if (result.is_null()) {
+    if (kind_ != Kind::kInsert) TRY(lock_row(old_row.key));
+    return false;
+  }
+  for (std::size_t index = 0; index < row_.size(); ++index) {
+    const Value& value = result.get_array()[index];
+    if (kind_ == Kind::kUpdate && !modify_.updated_columns[index] &&
+        !have_same_encoding(table.columns[index].type, row_[index], value)) {
+      queue_.add_updated_column(index);
+    }
+    row_[index] = value;
+  }
+  return true;
+}
+
+Result<void> RowModifier::lock_row(std::string_view row_key) {
+  const TreeId tree = modify_.table->get_clustered_index().tree;
+  frame_.context->transaction->record_row_lock(tree, row_key, RowLockKind::kUpdate);
+  TRY(frame_.context->transaction->get(tree, row_key, ReadMode::kExclusive));
+  return {};
+}
+
+Result<Value> RowModifier::decode_old_row(StoredRow old_row) {
+  if (!decoder_) return Value();
+  // The overflow values of a changed row may be gone.
+  TRY(queue_.check_unchanged(old_row));
+  std::vector<Value> values(modify_.table->columns.size());
+  TRY(decoder_->decode_row(*frame_.context, old_row, values));
+  return Value::from_array(std::move(values));
+}
+
+Value RowModifier::copy_new_row() const {
+  return kind_ == Kind::kDelete ? Value()
+                                : Value::from_array(std::vector(row_.begin(), row_.end()));
+}
+
+}  // namespace quorate::executor

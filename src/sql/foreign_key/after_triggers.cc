@@ -1,0 +1,97 @@
+#include "sql/foreign_key/after_triggers.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "sql/foreign_key/referential_actions.h"
+#include "sql/table/statement_snapshot.h"
+#include "sql/table/table_triggers.h"
+
+namespace quorate {
+namespace {
+
+// Lets nested statements write until the result is destroyed. They are not recorded for a replay,
+// which fires their triggers again.
+auto allow_nested_writes(StatementFrame& frame) {
+  return absl::Cleanup([&frame, old_access = std::exchange(frame.nested_access, TableAccess::kFull),
+                        was_running = std::exchange(frame.is_running_plan, true)] {
+    frame.nested_access = old_access;
+    frame.is_running_plan = was_running;
+  });
+}
+
+// As in PostgreSQL, the UPDATE triggers of ON CONFLICT precede its INSERT triggers.
+Result<void> queue_statement_triggers(SessionContext& context) {
+  TriggerQueue* const queue = context.statement->triggers.get();
+  if (queue == nullptr) return {};
+  for (auto change = queue->changes.rbegin(); change != queue->changes.rend(); ++change) {
+    if (std::exchange(change->is_queued, true)) continue;
+    TRY(TableTriggers(*change->table, change->event, change->columns)
+            .visit_statement_calls(context, /*is_before=*/false,
+                                   [&](const TriggerCall& call) { return queue->add_call(call); }));
+  }
+  return {};
+}
+
+Result<void> fire_triggers(SessionContext& context, TriggerQueue& queue, bool may_defer) {
+  // A trigger can replace the catalog.
+  const std::shared_ptr<const Catalog> catalog = context.get_catalog();
+  return queue.take_calls(*catalog, [&](const TriggerCall& call) -> Result<void> {
+    if (!may_defer || !context.transaction_state.constraint_modes.is_deferred(*call.trigger)) {
+      TRY(context.call_trigger(call));
+      return {};
+    }
+    std::unique_ptr<TriggerQueue>& deferred = context.transaction_state.execution.deferred_triggers;
+    if (!deferred)
+      deferred = std::make_unique<TriggerQueue>(context.get_memory_limits(MemoryUse::kQuery));
+    return deferred->add_call(call);
+  });
+}
+
+}  // namespace
+
+Result<void> run_modifying_statement(SessionContext& context,
+                                     absl::FunctionRef<Result<void>()> change_rows) {
+  StatementFrame& frame = *context.statement;
+  const auto restore_access = allow_nested_writes(frame);
+  const absl::Cleanup discard_triggers = [&frame] { frame.triggers.reset(); };
+  TRY(change_rows());
+  TRY(queue_statement_triggers(context));
+  TRY(enforce_foreign_keys(context));
+  if (!frame.triggers) return {};
+  TRY(queue_statement_triggers(context));
+  return fire_triggers(context, *frame.triggers, /*may_defer=*/true);
+}
+
+Result<void> fire_deferred_triggers(SessionContext& context, bool is_commit) {
+  TriggerQueue* const queue = context.transaction_state.execution.deferred_triggers.get();
+  if (queue == nullptr) return {};
+  const auto restore_access = allow_nested_writes(*context.statement);
+  do {
+    TRY(fire_triggers(context, *queue, /*may_defer=*/!is_commit));
+  } while (is_commit && !queue->get_position().ranges.empty());
+  return {};
+}
+
+Result<void> check_no_table_in_use(const SessionContext& context, const Catalog& new_catalog) {
+  std::set<ObjectId> ids;
+  if (const auto& queue = context.transaction_state.execution.deferred_triggers)
+    ids = queue->list_table_ids();
+  for (const StatementFrame* frame = context.statement; frame != nullptr; frame = frame->caller) {
+    if (frame->triggers) ids.merge(frame->triggers->list_table_ids());
+  }
+  for (const auto* snapshot = context.active_snapshot; snapshot != nullptr;
+       snapshot = snapshot->enclosing) {
+    ids.insert(snapshot->get_table_ids().begin(), snapshot->get_table_ids().end());
+  }
+  for (const ObjectId id : ids) {
+    const auto* table = context.catalog->find_object<TableSchema>(id);
+    if (table == new_catalog.find_object<TableSchema>(id)) continue;
+    return make_error(
+        ErrorCode::kObjectInUse,
+        R"(cannot change table "{}" while it has a running query or pending trigger events)",
+        table->name);
+  }
+  return {};
+}
+
+}  // namespace quorate

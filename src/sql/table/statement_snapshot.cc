@@ -1,0 +1,68 @@
+#include "sql/table/statement_snapshot.h"
+
+#include <algorithm>
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t kKeyOverheadBytes = 48;
+
+}  // namespace
+
+ChangedRows::ChangedRows(const TableSchema& table, MemoryAccount& memory)
+    : table_(table),
+      memory_(memory.create_child()),
+      decoder_(table, ColumnMask(table.columns.size(), true)),
+      old_rows_(memory, table.columns.size() + 2) {}
+
+Result<bool> ChangedRows::add_row_key(std::string_view row_key) {
+  ++change_count_;
+  if (!row_keys_.emplace(row_key).second) return false;
+  TRY(memory_.add_bytes(kKeyOverheadBytes + row_key.size()));
+  return true;
+}
+
+Result<void> ChangedRows::record_old_row(StatementContext& context, StoredRow row) {
+  if (!TRY(add_row_key(row.key))) return {};
+  std::vector<Value> values(table_.columns.size());
+  TRY(decoder_.decode_row(context, row, values));
+  values.push_back(Value::from_string(row.key));
+  values.push_back(Value::from_string(row.value));
+  return old_rows_.append_row(values);
+}
+
+Result<void> ChangedRows::record_new_key(std::string_view row_key) {
+  TRY(add_row_key(row_key));
+  return {};
+}
+
+Result<const ChangedRows::EntryMap*> ChangedRows::get_old_entries(StatementContext& context,
+                                                                  const IndexSchema& index) {
+  auto& [encoder, entries, row_count] =
+      entries_by_index_.try_emplace(index.id, IndexEntries{.encoder = {table_, index}})
+          .first->second;
+  for (; row_count < old_rows_.get_row_count(); ++row_count) {
+    const std::span<const Value> row = TRY(old_rows_.read_row(row_count));
+    const std::string_view row_key = row[table_.columns.size()].get_string();
+    std::string key(row_key);
+    if (!index.is_clustered() &&
+        !TRY(encoder.encode_entry(context, row.first(table_.columns.size()), row_key, key)))
+      continue;
+    TRY(memory_.add_bytes(kKeyOverheadBytes + key.size()));
+    entries.emplace(std::move(key), row_count);
+  }
+  return &entries;
+}
+
+ChangedRows* StatementSnapshot::find_recorder(const StatementContext& context,
+                                              const TableSchema& table) {
+  if (context.statement == owner_ && !hides_own_writes_) return nullptr;
+  if (!tracks_all_tables_ && std::ranges::count(table_ids_, table.id) == 0) return nullptr;
+  return &get_changed_rows(table);
+}
+
+ChangedRows& StatementSnapshot::get_changed_rows(const TableSchema& table) {
+  return rows_by_table_.try_emplace(table.id, table, memory_).first->second;
+}
+
+}  // namespace quorate
