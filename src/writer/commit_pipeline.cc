@@ -247,12 +247,14 @@ void CommitPipeline::apply_own_attempts(EntryId origin,
     if (!attempt->is_no_op) PROBE("commit.committed_attempt");
     for (PageAccess& access : attempt->pages) {
       if (access.kind != RecordKind::kWrite) continue;
-      access.base_image.reset();
       // After a skip, the cache stays empty until the applied state is consistent.
       apply_record(access.to_record(), origin, host_.is_consistent() ? access.image : nullptr);
     }
     // A concurrent read that no longer finds the attempt must find its pages in the cache.
     undecided_.remove_applied(*attempt);
+    for (PageAccess& access : attempt->pages) {
+      access.base_image.reset();
+    }
     attempt->set_committed();
   }
 }

@@ -25,6 +25,7 @@ void release_images(std::vector<PageRef> images) {
 }
 
 void OldVersions::add(PageId page, CommittedPage version, EntryId successor) {
+  const MutexLock lock(mutex_);
   if (2 * queue_.size() >= buckets_.size()) rehash(2 * buckets_.size());
   const Sequence previous =
       std::exchange(buckets_[get_bucket_index(page)], first_sequence_ + queue_.size());
@@ -41,8 +42,15 @@ const CommittedPage* OldVersions::find_at(PageId page, const Snapshot& snapshot)
   return nullptr;
 }
 
+std::optional<CommittedPage> OldVersions::copy_at(PageId page, const Snapshot& snapshot) const {
+  const MutexLock lock(mutex_);
+  const CommittedPage* const version = find_at(page, snapshot);
+  return version == nullptr ? std::nullopt : std::optional(*version);
+}
+
 std::vector<PageRef> OldVersions::take_unneeded(const Snapshot* oldest_snapshot,
                                                 std::size_t max_count) {
+  const MutexLock lock(mutex_);
   std::vector<PageRef> images;
   for (; !queue_.empty(); queue_.pop_front(), ++first_sequence_) {
     OldVersion& old = queue_.front();

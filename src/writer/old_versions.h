@@ -1,8 +1,10 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <vector>
 
+#include "base/mutex.h"
 #include "page/page.h"
 #include "page/page_map.h"
 #include "protocol/snapshot.h"
@@ -19,7 +21,8 @@ struct CommittedPage {
 // Destroys images, overlapping their cache misses.
 void release_images(std::vector<PageRef> images);
 
-// Superseded page versions, kept in the order in which they were replaced.
+// Superseded page versions, kept in the order in which they were replaced. Requires the writer's
+// lock, except for copy_at.
 class OldVersions {
  public:
   // successor is the entry that replaced version.
@@ -27,6 +30,9 @@ class OldVersions {
 
   // Returns the version of page that snapshot sees, or nullptr.
   [[nodiscard]] const CommittedPage* find_at(PageId page, const Snapshot& snapshot) const;
+
+  // Like find_at, but thread-safe.
+  [[nodiscard]] std::optional<CommittedPage> copy_at(PageId page, const Snapshot& snapshot) const;
 
   // Removes what no snapshot from oldest_snapshot on sees, which is everything if that is null, and
   // then the oldest versions beyond max_count.
@@ -53,6 +59,8 @@ class OldVersions {
   }
   void rehash(std::size_t bucket_count);
 
+  // Changes take it besides the writer's lock. It may be taken under the latch of a page.
+  mutable Mutex mutex_;
   std::deque<OldVersion> queue_;
   Sequence first_sequence_ = 1;
   // The last version of the pages with each hash. Removing a version need not update this.

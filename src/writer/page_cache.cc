@@ -55,6 +55,15 @@ bool PageCache::pin(PageId page, std::uint64_t generation) {
   return true;
 }
 
+bool PageCache::try_unpin(PageId page, std::uint64_t generation) {
+  const auto shard = entries_.latch_shard(page);
+  if (generation != generation_) return true;
+  PageEntry& entry = *shard->find(page);
+  if (!entry.newest.image) return false;
+  --entry.pin_count;
+  return true;
+}
+
 bool PageCache::is_pinned(PageId page) const {
   const auto shard = entries_.latch_shard(page);
   const PageEntry* const entry = shard->find(page);
@@ -205,7 +214,7 @@ void PageCache::clear() {
   entries_.erase_if(drop_version);
   image_bytes_ = 0;
   policy_.clear();
-  old_versions_ = {};
+  old_versions_.take_unneeded(/*oldest_snapshot=*/nullptr, /*max_count=*/0);
   loads_.clear();
 }
 

@@ -36,6 +36,7 @@ class PageCache {
   }
 
   [[nodiscard]] PageTable& get_table() { return entries_; }
+  [[nodiscard]] const OldVersions& get_old_versions() const { return old_versions_; }
 
   // Like find_newest, but the result has no image if the page is only pinned.
   [[nodiscard]] const CommittedPage* find_version(PageId page) const;
@@ -45,6 +46,9 @@ class PageCache {
   // longer generation. Thread-safe, unlike unpin.
   bool pin(PageId page, std::uint64_t generation);
   void unpin(PageId page);
+  // Like unpin, but thread-safe. Returns false if the page has been evicted, because only the
+  // holder of the writer's lock may remove its entry.
+  bool try_unpin(PageId page, std::uint64_t generation);
   [[nodiscard]] bool is_pinned(PageId page) const;
   [[nodiscard]] std::uint64_t get_generation() const { return generation_; }
 

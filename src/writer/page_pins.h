@@ -8,7 +8,7 @@
 namespace quorate {
 
 // Keeps the newest versions of some pages known, even if their images are evicted. Takes the
-// writer's lock, monitor, only to release them.
+// writer's lock, monitor, only to release an evicted page.
 class PagePins {
  public:
   PagePins(Monitor& monitor, PageCache& cache, std::uint64_t generation)
@@ -31,6 +31,9 @@ class PagePins {
   }
 
   void release_pages() {
+    while (!pages_.empty() && cache_.try_unpin(pages_.back(), generation_)) {
+      pages_.pop_back();
+    }
     if (pages_.empty()) return;
     const MonitorScope lock(&monitor_);
     for (const PageId page : pages_) {

@@ -62,6 +62,12 @@ class PageReader {
     return cache_.visit_page(page, visit);
   }
 
+  // Returns the version of page at snapshot, if it has been superseded and is still cached.
+  [[nodiscard]] std::optional<CommittedPage> find_old_version(PageId page,
+                                                              const Snapshot& snapshot) const {
+    return cache_.get_old_versions().copy_at(page, snapshot);
+  }
+
   // Returns the newest version of page, committed or undecided, if it is known.
   [[nodiscard]] std::optional<PageVersion> find_newest_version(PageId page) const;
 

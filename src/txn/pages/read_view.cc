@@ -82,21 +82,17 @@ void ReadView::add_predecessor(const UndecidedAccess& write, TreeId used_tree) {
           : Predecessor{.attempt = write.attempt, .revision = write.attempt->get_revision()});
 }
 
-// Returns the newest version of page if the view had it at its start.
+// Returns the newest version of page, committed or undecided, if the view had it at its start.
 std::optional<PageHandle> ReadView::find_unchanged_page(PageId page, const PageEntry& entry,
                                                         TreeId used_tree) {
-  const bool sees_undecided = visibility_ != Visibility::kCommitted;
-  if (sees_undecided && has_lost_versions()) return std::nullopt;
-  if (included_commits_.has_writer_recovered()) return std::nullopt;
+  if (has_lost_versions()) return std::nullopt;
 
   const CommittedPage& committed = entry.newest;
-  const UndecidedAccess* const write = sees_undecided || !included_commits_.is_empty()
-                                           ? entry.find_readable_write(max_change_count_)
-                                           : nullptr;
+  const UndecidedAccess* const write = entry.find_readable_write(max_change_count_);
   // A committed leaf under an undecided internal page is a root that is being split.
   if (write != nullptr &&
       (write->page->image->is_leaf() || !committed.image || committed.image->is_leaf())) {
-    if (!sees_undecided || write->change_count > start_.undecided_change_count) return std::nullopt;
+    if (write->change_count > start_.undecided_change_count) return std::nullopt;
     add_predecessor(*write, used_tree);
     const PageAccess& access = *write->page;
     return PageHandle{.id = page, .version = access.base_version + 1, .image = access.image};
@@ -106,10 +102,32 @@ std::optional<PageHandle> ReadView::find_unchanged_page(PageId page, const PageE
   return make_handle(page, committed);
 }
 
+// Returns the committed version that the view sees, if it is cached and needs no wait.
+std::optional<PageHandle> ReadView::find_committed_page(PageId page, const PageEntry& entry) const {
+  if (included_commits_.has_writer_recovered()) return std::nullopt;
+  if (const Attempt* const author =
+          included_commits_.is_empty()
+              ? nullptr
+              : included_commits_.find_last_author(*snapshot_, page, entry, point_key_)) {
+    // The session's next snapshot must include what this one has shown.
+    if (!author->is_committed() || !reader_.is_published(*author)) return std::nullopt;
+    return IncludedCommits::get_written_page(*author, page);
+  }
+  if (!entry.newest.image) return std::nullopt;
+  if (snapshot_->includes(entry.newest.origin)) {
+    entry.newest.image->prefetch_header();
+    return make_handle(page, entry.newest);
+  }
+  std::optional<CommittedPage> old = reader_.find_old_version(page, *snapshot_);
+  return old ? std::optional(make_handle(page, std::move(*old))) : std::nullopt;
+}
+
 Result<PageHandle> ReadView::read_page(PageId page, TreeId used_tree) {
   reader_.get_monitor().allow_preemption();
-  std::optional<PageHandle> handle = reader_.visit_page(
-      page, [&](const PageEntry& entry) { return find_unchanged_page(page, entry, used_tree); });
+  std::optional<PageHandle> handle = reader_.visit_page(page, [&](const PageEntry& entry) {
+    return visibility_ == Visibility::kCommitted ? find_committed_page(page, entry)
+                                                 : find_unchanged_page(page, entry, used_tree);
+  });
   if (!handle) handle = TRY(read_changed_page(page));
   if (may_speculate_ && handle->image->is_leaf()) leaf_reads_.push_back({page, handle->version});
   return std::move(*handle);

@@ -24,7 +24,8 @@ enum class Visibility : std::uint8_t {
 // So when a read finds that its page has changed since, a view that has seen no undecided version
 // continues at its snapshot, and one that has must be restarted.
 //
-// A read of an unchanged, cached page does not take the writer's lock.
+// A read takes the writer's lock only to wait for a page or a commit, and to leave the undecided
+// versions.
 class ReadView final : public TreeReader {
  public:
   // While this exists, only the entry of one key is of interest. A read then passes over the
@@ -153,6 +154,8 @@ class ReadView final : public TreeReader {
   Result<PageHandle> read_changed_page(PageId page);
   std::optional<PageHandle> find_unchanged_page(PageId page, const PageEntry& entry,
                                                 TreeId used_tree);
+  [[nodiscard]] std::optional<PageHandle> find_committed_page(PageId page,
+                                                              const PageEntry& entry) const;
   void add_predecessor(const UndecidedAccess& write, TreeId used_tree);
   std::shared_ptr<PageFetch> fetch_old_versions(PageId page);
   Result<CommittedPage> wait_for_page(const std::shared_ptr<PageFetch>& fetch);

@@ -70,29 +70,44 @@ std::vector<PendingCommit> PendingCommits::list_attempts() const {
   return attempts;
 }
 
+const Attempt* IncludedCommits::find_last_author(const Snapshot& snapshot, PageId page,
+                                                 const PageEntry& entry,
+                                                 std::optional<std::string_view> key) const {
+  if (entry.has_version && snapshot.includes(entry.newest.origin) &&
+      entry.find_newest_write() == nullptr) {
+    return nullptr;
+  }
+  const std::uint64_t page_bits = get_filter_bits(page);
+  for (const auto& [attempt, page_filter] : std::views::reverse(attempts_)) {
+    if ((page_filter & page_bits) != page_bits) continue;
+    const PageAccess* const write = attempt->is_aborted() ? nullptr : find_write(*attempt, page);
+    if (write == nullptr) continue;
+    // The latch protects the base image of a write only while entry lists it.
+    const auto undecided = entry.get_undecided_accesses();
+    if (!key || attempt->is_committed() ||
+        std::ranges::find(undecided, write, &UndecidedAccess::page) == undecided.end() ||
+        affects_key(*write, *key)) {
+      return attempt.get();
+    }
+  }
+  return nullptr;
+}
+
+PageHandle IncludedCommits::get_written_page(const Attempt& author, PageId page) {
+  const PageAccess& write = *find_write(author, page);
+  return {.id = page, .version = write.base_version + 1, .image = write.image};
+}
+
 std::optional<PageHandle> IncludedCommits::read_page(ClientFiber& fiber, const Snapshot& snapshot,
                                                      PageId page,
                                                      std::optional<std::string_view> key) {
   if (has_writer_recovered()) exclude_uncommitted();
-  const CommittedPage* const newest = reader_->find_version(page);
-  if (newest != nullptr && snapshot.includes(newest->origin) &&
-      reader_->find_newest_version(page) == newest->version) {
-    return std::nullopt;
-  }
-  const std::uint64_t page_bits = get_filter_bits(page);
   while (true) {
-    const auto last = std::find_if(attempts_.rbegin(), attempts_.rend(), [&](const auto& pending) {
-      const auto& [attempt, page_filter] = pending;
-      if ((page_filter & page_bits) != page_bits) return false;
-      const PageAccess* const write = attempt->is_aborted() ? nullptr : find_write(*attempt, page);
-      return write != nullptr && (attempt->is_committed() || !key || affects_key(*write, *key));
-    });
-    if (last == attempts_.rend()) return std::nullopt;
-    const Attempt& attempt = *last->attempt;
-    if (attempt.is_committed()) {
-      const PageAccess& write = *find_write(attempt, page);
-      return PageHandle{.id = page, .version = write.base_version + 1, .image = write.image};
-    }
+    const Attempt* const author = reader_->visit_page(
+        page, [&](const PageEntry& entry) { return find_last_author(snapshot, page, entry, key); });
+    if (author == nullptr) return std::nullopt;
+    const Attempt& attempt = *author;
+    if (attempt.is_committed()) return get_written_page(attempt, page);
     PROBE("txn.waited_for_pending_commit");
     fiber.wait_for_outcome(attempt, kWaitTicks);
     if (!attempt.is_committed() && !attempt.is_aborted()) {

@@ -49,6 +49,14 @@ class IncludedCommits {
   std::optional<PageHandle> read_page(ClientFiber& fiber, const Snapshot& snapshot, PageId page,
                                       std::optional<std::string_view> key);
 
+  // Returns the attempt whose version read_page would return or wait for, or nullptr. Requires the
+  // latch of entry, which is that of page, but not the writer's lock.
+  [[nodiscard]] const Attempt* find_last_author(const Snapshot& snapshot, PageId page,
+                                                const PageEntry& entry,
+                                                std::optional<std::string_view> key) const;
+  // Requires that author has committed.
+  static PageHandle get_written_page(const Attempt& author, PageId page);
+
   // Call when the view moves to snapshot, which may have later versions of their pages.
   void remove_applied(const Snapshot& snapshot);
 
