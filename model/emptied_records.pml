@@ -12,7 +12,7 @@
 
 mtype = {
   EMPTY_QUORUM, EMPTY_VOTES_AGAIN, EMPTY_W4, CHAIN, ORDER, KEY, ERASED_KEY, SPACE, NEW_PAGE,
-  MOVED_KEY, MOVED_ERASURE, W9_PAGE
+  MOVED_KEY, MOVED_ERASURE, W9_PAGE, SPLIT_CONTENTS
 };
 
 /* The attempts of writer 0. Writer 1 has the remaining ones. */
@@ -24,6 +24,9 @@ mtype = {
 #endif
 #ifndef SPECULATES
 #define SPECULATES 0
+#endif
+#ifndef REPEATS_SPLITS
+#define REPEATS_SPLITS 0
 #endif
 #define ATTEMPT_COUNT (CHAIN_LENGTH + RIVAL_COUNT)
 #define WRITER_OF(id) ((id) >= CHAIN_LENGTH)
@@ -265,7 +268,7 @@ inline empty_record(emptied) {
 
 /* Predecessors have lower ids, so one pass is enough. A writer knows only its own aborts. The first
  * version of a new page is never emptied, so the records after it are dropped. */
-hidden byte successor, owner_id;
+hidden byte successor, owner_id, moved_value;
 inline abort_dependents() {
   aborted = 0;
   for (successor : 0 .. ATTEMPT_COUNT - 1) {
@@ -277,6 +280,16 @@ inline abort_dependents() {
        pending = (owner_id == 1 -> speculated : 0);
        build_page(attempt[successor].page,
                   (applied[owner_id] | pending | undecided & (BIT(successor) - 1)), pending);
+       moved_value = value[MOVED];
+       /* A split changes no key, so the no-op attempt that repeats it is the same record without votes. */
+       if
+       :: REPEATS_SPLITS && attempt[successor].operation == SPLIT && moved_value != attempt[successor].read_value ->
+          COVER(split_repeated, true);
+          attempt[successor].has_quorum = attempt[successor].has_quorum && REMOVED(SPLIT_CONTENTS);
+          attempt[successor].read_value = (REMOVED(SPLIT_CONTENTS) -> attempt[successor].read_value : moved_value);
+          value[MOVED] = attempt[successor].read_value
+       :: else
+       fi;
        if
        :: (attempt[successor].sources & aborted) != 0 ||
           value[attempt[successor].key] != attempt[successor].read_value && COMPARES_KEY(successor) ||

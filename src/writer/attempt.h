@@ -63,6 +63,10 @@ class Attempt : public WriteSet {
   // Counts how often its page images have been rebuilt without an aborted change (W16).
   [[nodiscard]] std::uint32_t get_revision() const { return revision_; }
 
+  // The no-op attempts that repeat the splits of this aborted attempt (W16).
+  [[nodiscard]] const std::vector<AttemptRef>& get_kept_splits() const { return kept_splits_; }
+  void add_kept_split(AttemptRef no_op) { kept_splits_.push_back(std::move(no_op)); }
+
   // Zero unless it has been appended.
   [[nodiscard]] LogIndex get_log_index() const { return log_index_; }
 
@@ -144,6 +148,7 @@ class Attempt : public WriteSet {
   bool has_timed_out_ = false;
   std::atomic<std::uint32_t> revision_ = 0;
   AbortReason abort_reason_;
+  std::vector<AttemptRef> kept_splits_;
   LogIndex log_index_ = 0;
   mutable WaitList waiters_;
 };

@@ -9,9 +9,37 @@ namespace {
 // The successors of a larger attempt abort with it, which bounds the time under the writer's lock.
 constexpr std::size_t kMaxPageCount = 256;
 
+// Returns a write of the same version as aborted, which leaves image as it is and has no redo yet.
+PageAccess make_no_op_write(const PageAccess& aborted, const PageRef& image) {
+  return {.page = aborted.page,
+          .tree = aborted.tree,
+          .base_version = aborted.base_version,
+          .base_right_sibling = image->get_right_sibling(),
+          .has_keyed_redo = true,
+          .base_image = image,
+          .image = image};
+}
+
+// Returns the first version of new_page, with the entries of leaf from separator on.
+PageAccess make_right_page(const PageAccess& new_page, const Page& leaf,
+                           std::string_view separator) {
+  Page right = leaf;
+  std::string erasures;
+  for (std::size_t index = leaf.find_lower_bound(separator); index > 0; --index) {
+    PageEditor(right, erasures).apply(EraseEntry{static_cast<std::uint16_t>(index - 1)});
+  }
+  PageAccess write{.page = new_page.page,
+                   .tree = new_page.tree,
+                   .is_private = true,
+                   .redo = encode_page_image(right),
+                   .image = create_empty_page()};
+  CHECK(apply_redo(make_exclusive(write.image), write.redo));
+  return write;
+}
+
 }  // namespace
 
-void ChainRepair::record_abort(const AttemptRef& attempt, const AbortReason& reason) {
+void ChainRepair::record_abort(const MutableAttemptRef& attempt, const AbortReason& reason) {
   if (attempt->pages.size() > kMaxPageCount) return;
   for (const PageAccess& write : attempt->pages) {
     if (write.kind != RecordKind::kWrite) continue;
@@ -25,10 +53,68 @@ void ChainRepair::record_abort(const AttemptRef& attempt, const AbortReason& rea
     };
     if (std::ranges::any_of(attempt->predecessors, is_unrecorded_abort)) chain.image.reset();
     // A no-op attempt would lose there too, or else keep the winner from committing.
-    chain.is_lost |= !chain.image || write.page == reason.page || attempt->is_no_op;
-    chain.gap.push_back({attempt, &write});
+    chain.is_lost |= !chain.image || write.page == reason.page ||
+                     overwritten_pages_.contains(write.page) ||
+                     (attempt->is_no_op && reason.cause != AbortCause::kPredecessorAborted);
+    AbortedWrite& aborted = chain.gap.emplace_back(attempt, &write);
+    if (chain.image) {
+      aborted.no_op_writes.emplace_back(make_no_op_write(write, chain.image)).redo =
+          encode(PageOperation(NoOperation()));
+    }
     replacements_[&write] = {write.image, chain.image, chain.gap.front().write->base_version};
   }
+  for (const PageAccess& write : attempt->pages) {
+    if (write.kind == RecordKind::kWrite && write.changes_link())
+      try_keep_split(chains_.at(write.page));
+  }
+}
+
+void ChainRepair::try_keep_split(Chain& chain) {
+  if (chain.is_lost || chain.gap.empty()) return;
+  AbortedWrite& aborted = chain.gap.back();
+  const Page& old_left = *aborted.write->image;
+  const PageAccess* const new_page = aborted.attempt->find_access(old_left.get_right_sibling());
+  // F1: the new pages of a transaction that has spilled may be freed once it has aborted.
+  if (aborted.attempt->has_spilled || new_page == nullptr || !new_page->is_private ||
+      !old_left.is_leaf() ||
+      chain.image->get_right_sibling() != aborted.write->base_right_sibling) {
+    return;
+  }
+  // The attempt has merged the page before the split.
+  if (chain.image->get_right_sibling() != PageId::kNone &&
+      old_left.get_high_key() >= chain.image->get_high_key()) {
+    return;
+  }
+  PageAccess left = make_no_op_write(*aborted.write, chain.image);
+  const std::string truncation =
+      encode(PageOperation(TruncateAtKey{new_page->page, old_left.get_high_key()}));
+  // See Page::has_pure_split_mark.
+  left.redo = truncation + truncation;
+  // The separator may need space that the aborted attempt had freed.
+  if (!apply_redo(make_exclusive(left.image), left.redo)) return;
+  PageAccess right = make_right_page(*new_page, *chain.image, old_left.get_high_key());
+
+  chain.image = replacements_.at(aborted.write).new_image = left.image;
+  replacements_.at(new_page).new_image = right.image;
+  chains_.at(new_page->page) = {.image = right.image, .aborted_split = aborted.write};
+  aborted.no_op_writes = {std::move(left), std::move(right)};
+}
+
+bool ChainRepair::can_fill_gap(const Chain& chain) const {
+  return !chain.is_lost &&
+         (chain.aborted_split == nullptr || can_fill_gap(chains_.at(chain.aborted_split->page)));
+}
+
+void ChainRepair::fill_gap(Chain& chain, PageVersion end_version,
+                           std::vector<MutableAttemptRef>& no_ops) {
+  if (const PageAccess* const split = chain.aborted_split) {
+    fill_gap(chains_.at(split->page), split->base_version + 1, no_ops);
+  }
+  auto aborted = chain.gap.begin();
+  for (; aborted != chain.gap.end() && aborted->write->base_version < end_version; ++aborted) {
+    no_ops.push_back(replace_by_no_op(*aborted));
+  }
+  chain.gap.erase(chain.gap.begin(), aborted);
 }
 
 bool ChainRepair::has_same_reads(const Attempt& attempt) const {
@@ -46,9 +132,8 @@ bool ChainRepair::has_same_reads(const Attempt& attempt) const {
 PageRef ChainRepair::rebuild_image(const PageAccess& write, const Chain& chain) {
   if (!write.has_keyed_redo) return nullptr;
   // A split has copied these entries to a new page.
-  if (write.image->get_right_sibling() != write.base_image->get_right_sibling() &&
-      !has_same_entries(*write.base_image, *chain.image, write.image->get_high_key(),
-                        std::nullopt)) {
+  if (write.changes_link() && !has_same_entries(*write.base_image, *chain.image,
+                                                write.image->get_high_key(), std::nullopt)) {
     PROBE("commit.split_moved_aborted_change");
     return nullptr;
   }
@@ -64,11 +149,11 @@ std::optional<std::vector<MutableAttemptRef>> ChainRepair::try_keep_successor(At
     const auto entry = chains_.find(access.page);
     if (entry == chains_.end()) continue;
     const Chain& chain = entry->second;
-    if (chain.is_lost) return std::nullopt;
+    if (!can_fill_gap(chain)) return std::nullopt;
     if (access.kind == RecordKind::kRead) {
       // A no-op version without a write after it would needlessly fail the page's open
       // transactions.
-      if (!chain.gap.empty()) return std::nullopt;
+      if (!chain.gap.empty() || chain.aborted_split != nullptr) return std::nullopt;
     } else if (!new_images.emplace_back(&access, rebuild_image(access, chain)).second) {
       return std::nullopt;
     }
@@ -77,9 +162,7 @@ std::optional<std::vector<MutableAttemptRef>> ChainRepair::try_keep_successor(At
   std::vector<MutableAttemptRef> no_ops;
   for (auto& [write, image] : new_images) {
     Chain& chain = chains_.at(write->page);
-    for (const AbortedWrite& aborted : std::exchange(chain.gap, {})) {
-      no_ops.push_back(replace_by_no_op(aborted, chain.image));
-    }
+    fill_gap(chain, write->base_version, no_ops);
     replacements_[write] = {write->image, image, write->base_version + 1};
     undecided_.replace_images(*write, std::exchange(chain.image, image), image);
   }
@@ -88,7 +171,7 @@ std::optional<std::vector<MutableAttemptRef>> ChainRepair::try_keep_successor(At
   return no_ops;
 }
 
-MutableAttemptRef ChainRepair::replace_by_no_op(const AbortedWrite& aborted, const PageRef& image) {
+MutableAttemptRef ChainRepair::replace_by_no_op(AbortedWrite& aborted) {
   static const auto kNoKeys = std::make_shared<const UsedKeys>();
   const PageAccess& write = *aborted.write;
   // Priority zero passes every claim. The successor's own record is subject to them.
@@ -97,18 +180,18 @@ MutableAttemptRef ChainRepair::replace_by_no_op(const AbortedWrite& aborted, con
                                                   .is_awaitable = aborted.attempt->is_awaitable,
                                                   .is_no_op = true,
                                                   .used_keys = kNoKeys});
-  no_op->pages.push_back({.page = write.page,
-                          .tree = write.tree,
-                          .base_version = write.base_version,
-                          .base_right_sibling = image->get_right_sibling(),
-                          .has_keyed_redo = true,
-                          .base_image = image,
-                          .redo = encode(PageOperation(NoOperation())),
-                          .image = image});
+  std::ranges::move(aborted.no_op_writes, std::back_inserter(no_op->pages));
+  std::ranges::sort(no_op->pages, {}, &PageAccess::page);
   if (auto predecessor = find_predecessor(write, write.base_version)) {
     no_op->predecessors.push_back(std::move(*predecessor));
   }
-  undecided_.replace_write(write, no_op);
+  for (const PageAccess& new_write : no_op->pages) {
+    undecided_.replace_write(*aborted.attempt->find_access(new_write.page), no_op, new_write);
+    if (new_write.page == write.page) continue;
+    PROBE("commit.kept_split");
+    chains_.at(new_write.page).aborted_split = nullptr;
+    aborted.attempt->add_kept_split(no_op);
+  }
   return no_op;
 }
 

@@ -56,14 +56,15 @@ void UndecidedPages::remove_applied(const Attempt& attempt) {
   }
 }
 
-void UndecidedPages::replace_write(const PageAccess& old_write, const AttemptRef& attempt) {
+void UndecidedPages::replace_write(const PageAccess& old_write, const AttemptRef& attempt,
+                                   const PageAccess& new_write) {
   ++removal_count_;
   const auto shard = pages_.latch_shard(old_write.page);
   UndecidedAccesses& accesses = *shard->find(old_write.page)->undecided_accesses;
   auto* const access = std::ranges::find(accesses, &old_write, &Access::page);
   CHECK(access != accesses.end());
   access->attempt = attempt;
-  access->page = &attempt->pages.front();
+  access->page = &new_write;
 }
 
 void UndecidedPages::replace_images(PageAccess& write, PageRef base_image, PageRef image) {

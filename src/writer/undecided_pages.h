@@ -33,8 +33,9 @@ class UndecidedPages {
   void remove_applied(const Attempt& attempt);
   void clear();
 
-  // Puts the only write of attempt at the position of old_write in its page's chain.
-  void replace_write(const PageAccess& old_write, const AttemptRef& attempt);
+  // Puts new_write, of attempt, at the position of old_write in its page's chain.
+  void replace_write(const PageAccess& old_write, const AttemptRef& attempt,
+                     const PageAccess& new_write);
   // Changes a write that other threads may be reading.
   void replace_images(PageAccess& write, PageRef base_image, PageRef image);
 

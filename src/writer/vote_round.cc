@@ -250,6 +250,7 @@ void VoteRound::mark_for_abort(const Attempt& attempt, const AbortReason& reason
   VoteTracker* const tracker = find_tracker(attempt.get_sequence());
   CHECK(tracker != nullptr && tracker->attempt.get() == &attempt);
   if (!tracker->abort_reason) tracker->abort_reason = reason;
+  overwritten_pages_.insert(reason.page);
 }
 
 void VoteRound::abort_marked() {
@@ -257,7 +258,7 @@ void VoteRound::abort_marked() {
 }
 
 void VoteRound::abort_if(absl::FunctionRef<std::optional<AbortReason>(const Attempt&)> get_reason) {
-  ChainRepair repair(undecided_);
+  ChainRepair repair(undecided_, std::exchange(overwritten_pages_, {}));
   std::vector<MutableAttemptRef> aborted;
   const std::vector<VoteTracker*> old_order = log_order_;
   log_order_.clear();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <deque>
@@ -121,6 +122,8 @@ class VoteRound {
   // The trackers of the voting attempts, each after its predecessors. This is the order of their
   // sequences, except that a no-op attempt precedes the successor for which it was created.
   std::vector<VoteTracker*> log_order_;
+  // The pages that mark_for_abort has named since the last abort_if.
+  absl::flat_hash_set<PageId> overwritten_pages_;
   // The attempts from here on have not been encoded yet.
   AttemptSequence first_unsent_sequence_ = 0;
   // The latest result of create_fence in this epoch.

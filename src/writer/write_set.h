@@ -29,6 +29,11 @@ struct PageAccess {
   std::string redo;
   PageRef image;
 
+  // Returns whether this write splits or merges the page.
+  [[nodiscard]] bool changes_link() const {
+    return image->get_right_sibling() != base_right_sibling;
+  }
+
   [[nodiscard]] Record to_record() const { return {page, base_version, kind, redo}; }
 };
 
@@ -81,6 +86,8 @@ struct WriteSet {
   bool is_urgent = false;
   // Snapshots may include it before it commits (S8).
   bool is_awaitable = false;
+  // Its transaction has committed new pages ahead of it.
+  bool has_spilled = false;
   // It belongs to no transaction. See ChainRepair.
   bool is_no_op = false;
   // W3. Cleared when its own attempt stops voting.

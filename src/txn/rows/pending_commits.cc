@@ -25,9 +25,29 @@ const PageAccess* find_write(const Attempt& attempt, PageId page) {
 }
 
 bool affects_key(const PageAccess& write, std::string_view key) {
-  return write.is_private ||
-         write.base_image->get_right_sibling() != write.image->get_right_sibling() ||
-         find_value(*write.base_image, key) != find_value(*write.image, key);
+  return find_value(*write.base_image, key) != find_value(*write.image, key);
+}
+
+PendingCommit make_pending_commit(const AttemptRef& attempt) {
+  std::uint64_t page_filter = 0;
+  for (const PageAccess& access : attempt->pages) {
+    if (access.kind == RecordKind::kWrite) page_filter |= get_filter_bits(access.page);
+  }
+  return {attempt, page_filter};
+}
+
+// Appends pending or, if it has aborted, the attempts that repeat its splits. Only their links lead
+// to the entries that its successors have put in the new pages (W16).
+void append_unaborted(const PendingCommit& pending, std::vector<PendingCommit>& output) {
+  if (!pending.attempt->is_aborted()) output.push_back(pending);
+  for (const AttemptRef& split : pending.attempt->get_kept_splits()) {
+    append_unaborted(make_pending_commit(split), output);
+  }
+}
+
+bool has_undecided_part(const AttemptRef& attempt) {
+  return attempt->is_undecided() ||
+         std::ranges::any_of(attempt->get_kept_splits(), has_undecided_part);
 }
 
 }  // namespace
@@ -46,18 +66,14 @@ bool PendingCommits::is_awaitable(const WriteSet& write_set) {
 }
 
 void PendingCommits::remove_decided() {
-  while (!attempts_.empty() && !attempts_.front().attempt->is_undecided()) {
+  while (!attempts_.empty() && !has_undecided_part(attempts_.front().attempt)) {
     attempts_.pop_front();
   }
 }
 
 void PendingCommits::add(const AttemptRef& attempt) {
   if (!attempt->is_awaitable || !attempt->is_undecided()) return;
-  std::uint64_t page_filter = 0;
-  for (const PageAccess& access : attempt->pages) {
-    if (access.kind == RecordKind::kWrite) page_filter |= get_filter_bits(access.page);
-  }
-  attempts_.push_back({attempt, page_filter});
+  attempts_.push_back(make_pending_commit(attempt));
 }
 
 std::vector<PendingCommit> PendingCommits::list_attempts() const {
@@ -65,7 +81,7 @@ std::vector<PendingCommit> PendingCommits::list_attempts() const {
   attempts.reserve(std::min(attempts_.size(), kMaxAttemptCount));
   for (const PendingCommit& pending : attempts_) {
     if (attempts.size() == kMaxAttemptCount) break;
-    if (pending.attempt->is_undecided()) attempts.push_back(pending);
+    if (has_undecided_part(pending.attempt)) attempts.push_back(pending);
   }
   return attempts;
 }
@@ -80,8 +96,10 @@ const Attempt* IncludedCommits::find_last_author(const Snapshot& snapshot, PageI
   const std::uint64_t page_bits = get_filter_bits(page);
   for (const auto& [attempt, page_filter] : std::views::reverse(attempts_)) {
     if ((page_filter & page_bits) != page_bits) continue;
-    const PageAccess* const write = attempt->is_aborted() ? nullptr : find_write(*attempt, page);
+    const PageAccess* const write = find_write(*attempt, page);
     if (write == nullptr) continue;
+    if (write->is_private || write->changes_link()) return attempt.get();
+    if (attempt->is_aborted()) continue;
     // The latch protects the base image of a write only while entry lists it.
     const auto undecided = entry.get_undecided_accesses();
     if (!key || attempt->is_committed() ||
@@ -101,18 +119,22 @@ PageHandle IncludedCommits::get_written_page(const Attempt& author, PageId page)
 std::optional<PageHandle> IncludedCommits::read_page(ClientFiber& fiber, const Snapshot& snapshot,
                                                      PageId page,
                                                      std::optional<std::string_view> key) {
-  if (has_writer_recovered()) exclude_uncommitted();
+  if (has_writer_recovered()) exclude_uncommitted(snapshot);
   while (true) {
     const Attempt* const author = reader_->visit_page(
         page, [&](const PageEntry& entry) { return find_last_author(snapshot, page, entry, key); });
     if (author == nullptr) return std::nullopt;
     const Attempt& attempt = *author;
     if (attempt.is_committed()) return get_written_page(attempt, page);
+    if (attempt.is_aborted()) {
+      replace_aborted(snapshot);
+      continue;
+    }
     PROBE("txn.waited_for_pending_commit");
     fiber.wait_for_outcome(attempt, kWaitTicks);
     if (!attempt.is_committed() && !attempt.is_aborted()) {
       PROBE("txn.excluded_pending_commits");
-      exclude_uncommitted();
+      exclude_uncommitted(snapshot);
     }
   }
 }
@@ -125,7 +147,15 @@ void IncludedCommits::remove_applied(const Snapshot& snapshot) {
   });
 }
 
-void IncludedCommits::exclude_uncommitted() {
+void IncludedCommits::replace_aborted(const Snapshot& snapshot) {
+  for (const PendingCommit& pending : std::exchange(attempts_, {})) {
+    append_unaborted(pending, attempts_);
+  }
+  remove_applied(snapshot);
+}
+
+void IncludedCommits::exclude_uncommitted(const Snapshot& snapshot) {
+  replace_aborted(snapshot);
   std::erase_if(attempts_,
                 [](const PendingCommit& pending) { return !pending.attempt->is_committed(); });
 }

@@ -49,8 +49,8 @@ class IncludedCommits {
   std::optional<PageHandle> read_page(ClientFiber& fiber, const Snapshot& snapshot, PageId page,
                                       std::optional<std::string_view> key);
 
-  // Returns the attempt whose version read_page would return or wait for, or nullptr. Requires the
-  // latch of entry, which is that of page, but not the writer's lock.
+  // Returns the attempt that read_page would read from, wait for or replace, or nullptr. Requires
+  // the latch of entry, which is that of page, but not the writer's lock.
   [[nodiscard]] const Attempt* find_last_author(const Snapshot& snapshot, PageId page,
                                                 const PageEntry& entry,
                                                 std::optional<std::string_view> key) const;
@@ -71,7 +71,9 @@ class IncludedCommits {
  private:
   // No read has seen an uncommitted attempt, so they can leave the view at any time, but only
   // together, because some may follow others.
-  void exclude_uncommitted();
+  void exclude_uncommitted(const Snapshot& snapshot);
+  // Replaces each aborted attempt by those that repeat its splits.
+  void replace_aborted(const Snapshot& snapshot);
 
   std::vector<PendingCommit> attempts_;
   const PageReader* reader_ = nullptr;

@@ -42,14 +42,16 @@ class ChainRepairTest : public RunnerScenario {
             return transaction.put(contested_tree_, "key", "rival");
           }));
     run_for(10ms);
-    reply_rule_ = hold<VoteReply>(kAnyNode, {kWriterA});
     start_successor([this, body = std::move(body),
                      is_first = true](Transaction& transaction) mutable -> Result<std::string> {
       if (!std::exchange(is_first, false)) return "";
       TRY(transaction.put(contested_tree_, "key", "loser"));
       TRY(body(transaction));
+      reply_rule_ = hold<VoteReply>(kAnyNode, {kWriterA});
       return "";
     });
+    wait_until([&] { return reply_rule_.has_value(); });
+    run_for(1ms);
   }
 
   const Results& start_successor(Reader body) {
@@ -312,14 +314,87 @@ TEST_F(FullLeafRepairTest, SplitThatMovesAnErasureIsRepeated) {
   expect_keys("bdfklmx");
 }
 
-TEST_F(FullLeafRepairTest, WriteAfterAnAbortedSplitIsRepeated) {
+TEST_F(FullLeafRepairTest, WritesAfterAnAbortedSplitExecuteOnce) {
   start_loser(make_put("l", kLargeValue));
+  const Results& right = start_put("y", "new");
+  const Results& left = start_put("c", "new");
+  finish_transactions();
+  EXPECT_EQ(left.size() + right.size(), 2);
+  expect_keys("bcdfkmxy");
+}
+
+TEST_F(FullLeafRepairTest, RepeatedSplitMovesNoAbortedChange) {
+  start_loser([this](Transaction& transaction) -> Result<void> {
+    TRY(make_erase("x")(transaction));
+    TRY(make_put("z")(transaction));
+    return make_put("l", kLargeValue)(transaction);
+  });
+  const Results& results = start_put("y", "new");
+  finish_transactions();
+  EXPECT_EQ(results.size(), 1);
+  expect_keys("bdfkmxy");
+}
+
+TEST_F(FullLeafRepairTest, SplitOfATransactionThatHasSpilledIsNotRepeated) {
+  start_loser([this](Transaction& transaction) -> Result<void> {
+    const std::uint64_t spill_count = Probe::get_counts().at("txn.spilled_pages");
+    const TreeId tree = TRY(transaction.create_tree());
+    for (std::size_t row = 0; Probe::get_counts().at("txn.spilled_pages") == spill_count; ++row) {
+      TRY(transaction.put(tree, format_key(row), kLargeValue));
+    }
+    sleep_fiber(50ms);
+    return make_put("l", kLargeValue)(transaction);
+  });
   const Results& left = start_put("c", "new");
   const Results& right = start_put("y", "new");
   finish_transactions();
   EXPECT_EQ(left.size(), 2);
   EXPECT_EQ(right.size(), 2);
   expect_keys("bcdfkmxy");
+}
+
+TEST_F(FullLeafRepairTest, SplitOfAnOverwrittenLeafIsNotRepeated) {
+  const std::uint64_t split_count = Probe::get_counts().at("commit.kept_split");
+  const auto make_body = [this](Body body) {
+    return [this, body = std::move(body)](Transaction& transaction) -> Result<void> {
+      TRY(transaction.put(contested_tree_, "key", "new"));
+      return body(transaction);
+    };
+  };
+  const RuleId rule = drop<VoteRequest>({kWriterA}, kAnyNode);
+  transactions_.push_back(&start(kWriterA, plan_one_shot(make_body(make_put("l", kLargeValue)))));
+  run_for(2ms);
+  start_put("y", "new");
+  commit(kWriterB, plan_one_shot(make_body(make_put("z"))));
+  run_for(10ms);
+  EXPECT_EQ(Probe::get_counts().at("commit.kept_split"), split_count);
+  remove_rule(rule);
+  finish_transactions();
+  expect_keys("bdfklmxyz");
+}
+
+// Only the link of the repeated split leads to the successor's entry (S8).
+TEST_F(FullLeafRepairTest, SnapshotsIncludeARepeatedSplitWithItsSuccessor) {
+  start_loser(make_put("l", kLargeValue));
+  start_copy([this](Transaction& transaction) -> Result<std::string> {
+    TRY(make_put("y")(transaction));
+    return "new";
+  });
+  Results results;
+  TransactionPlan reader = plan_interactive([&](Transaction& transaction) -> Result<void> {
+    results.push_back(TRY(read_key(transaction, other_tree_, "key")));
+    results.push_back(TRY(read_key(transaction, tree_, "y")));
+    return {};
+  });
+  reader.options = {.includes_pending_commits = true};
+  transactions_.push_back(&start(kWriterA, reader));
+  run_for(1ms);
+  const RuleId no_op_rule = abort_loser_and_hold_no_op();
+  transactions_.push_back(&start(kWriterA, reader));
+  run_for(1ms);
+  remove_rule(no_op_rule);
+  finish_transactions();
+  EXPECT_THAT(results, ElementsAre("new", "new", "new", "new"));
 }
 
 TEST_F(ChainRepairTest, SuccessorWaitsForTheVotesOfTheNoOp) {
