@@ -1,5 +1,7 @@
 # Nested statements and PL/pgSQL
 
+Status: in use.
+
 ## Problem
 
 Functions and triggers run statements inside another statement. The session had one statement's state, chose one-shot
@@ -11,35 +13,54 @@ execution from syntax, restarted an execution with a catchable `40001`, and had 
 |---|---|---|
 | `UndoLog` | One entry type for each kind of state, with its rollback, its reset for an execution and its reset for a batch | A list of closures, which would allocate in every one-shot transaction |
 | `kRestartRequested` | A code outside the range of SQLSTATEs, used only while the runner can repeat the body | An unused SQLSTATE, which `RAISE` could forge |
-| `ParsedStatement::resolve_effect` | A query is one-shot if its plan locks or changes rows, or calls a function with `is_modifying`. The result is cached by catalog and search path | Making every writing plan one-shot. A bulk `SELECT nextval` would stop streaming |
-| `StatementFrame`, `NestedExecutor` | Each statement has its own event queue. `TableAccess` refuses what would need command ids | |
-| Parser | libpg_query's raw tree, from `plpgsql_compile_inline` | Its JSON output, which omits the block of each variable and the scope of each expression |
+| `ParsedStatement::resolve_effect` | A query is one-shot if its plan locks or changes rows, or calls a `VOLATILE` routine. The result is cached by catalog and search path | Making every writing plan one-shot. A bulk `SELECT nextval` would stop streaming |
+| `StatementFrame`, `NestedExecutor` | Each statement has its own event queue. `TableAccess` refuses writes where a scan could not hide them | |
+| Parser | libpg_query's raw tree, from `plpgsql_yyparse` | Its JSON output, which omits the block of each variable and the scope of each expression |
 | Variables | The binder resolves names to parameters, so it can report ambiguity with a column | Replacing names in the text |
 | Replay | The statements of `DO` are recorded one by one. Equal results imply an equal control flow | Running the program again, which could change notices that were already sent |
 
-The library has no catalog. It takes only the spelling `RECORD` for a record, and no variable for a cursor. So it rejects
-`r.field := value` for other records, and every cursor statement.
+The library has no catalog. It takes no variable for a cursor, so it rejects every cursor statement, and it accepts
+`r.field := value` only for a variable that it knows as a record. So the driver declares every name that precedes a dot as a record in an outer
+scope, and the converter replaces such a placeholder by the visible variable. The first version also took words that end a sentence in
+a message for placeholders, so `RAISE 'is null.'` broke `RETURN NULL`.
 
-## Design of the next steps
+## What a statement sees
 
-None of this is built.
+A statement must not see what its functions and `BEFORE` triggers write, while those must see its earlier rows.
 
-1. **Command ids.** Each cursor must hide the writes after its statement's start, on private pages too, and deferred writes must
-   be flushed before a volatile call. `TableAccess` can then go, except that a nested statement may renew its snapshot only if
-   the enclosing scans keep theirs. Until then `SELECT f(1)` could write, but not `SELECT f(id) FROM t` or a suspended portal.
-2. **Functions.** Store the source, signature, volatility, owner and settings as a catalog object, with dependencies on types. The binder emits a
-   call by id, and records the lookup so that plans are invalidated. `VOLATILE` implies `is_writing` and `is_modifying`. Cache `Program` and
-   `SqlRunner`'s bound statements per thread and definition; they now last for one run. Arguments need a parser entry that declares them, since
-   `plpgsql_compile_inline` has none: an enclosing `DECLARE` block labelled with the function's name would do. `have_same_dependencies` must compare
-   the functions and the relations of nested statements, because a replay runs a query's nested statements again.
-3. **Defaults and checks in a schema change** evaluate with a catalog that `SessionContext` does not own, which `NestedExecutor` refuses. Pass its owner.
-4. **`SECURITY DEFINER`** puts the role in the frame. Plans are shared between roles, and privileges are checked at each start.
-5. **`AFTER` triggers** become a kind of `ForeignKeyEvent` with the old and new row, drained in the same loop. Deferred ones join `DeferredChecks`.
-   `BEFORE` triggers are called by the modify operator, and need command ids and field assignment. Declaring `NEW` as `RECORD` gives the latter.
-   Creating a trigger must mark its table's tree as changed, or a writer with the old catalog commits without it.
-6. **A procedure's `COMMIT`** ends the unit of re-execution. The interpreter would need a checkpoint of its variables and position; until then, such a call must be interactive.
+| Option | Verdict |
+|---|---|
+| A command id on each write, and a limit on each cursor | Not built. `RowBuffer` numbers its writes, but private pages, spilled pages and deferred index entries keep no history, so every one-shot write would have to record one |
+| Reading each scan to its end before the first call | Not built. `LIMIT 1` would read the whole range, and the inner side of a join is opened again after the writes |
+| `StatementSnapshot`: `TableWriter` records the first old version of each changed row, and `SnapshotReader` merges those into the scan | Chosen. It is independent of the kind of transaction, and a plan without nested writes pays one null test for each change and one for each scan |
+
+A snapshot records only the tables of its plan, unless the plan also calls a stable function. It records the statement's own writes
+only where the planner would have deferred them, or a trigger changes an indexed column. So a bulk `UPDATE` with an `updated_at` trigger records nothing.
+250 random pairs of a scan and a nested write, over clustered, descending, partial, unique and sharded indexes, matched PostgreSQL.
+
+## Routines and triggers
+
+| Part | Decision | Rejected |
+|---|---|---|
+| Effect | A plan that calls a `VOLATILE` routine is one-shot. It counts as a write only if it also scans, which keeps its `READ COMMITTED` snapshot | Marking every such plan as writing, which would refuse `SELECT f()` in a read-only transaction |
+| Cache | One `CompiledProgram` for each thread, definition and, for a trigger, table. An expression without a subquery or side effect is evaluated without a portal | |
+| `CALL` | `SELECT * FROM p(...)` with a flag, so it has parameters, a cached plan and a replay | A utility statement |
+| SQL functions | A `Program` of their statements | Inlining, which would have to preserve privileges, settings and the number of evaluations |
+| Stored SQL | Resolved again at each use. A built-in function therefore wins, and a rename or a competing overload is refused | Storing function ids in the text, which no dump could restore |
+| Indexes | No user-defined functions, because `CREATE OR REPLACE` would corrupt them | |
+| Triggers | Part of `TableSchema`, so rule C1 aborts a write under the old definition | A catalog object of their own, which would need its own guard |
+| Polling under `READ COMMITTED` | The one-shot transaction starts over as an interactive one | Re-executing after each sleep, which would never end a counted loop |
+
+**A wrong guess.** C1 and the drop guard seemed to cover `CREATE TRIGGER` followed by a copy of the table. The simulator's
+`replace_audit_trigger` failed in 2 of 100 seeds: a write that commits between that snapshot and the proposal is neither copied nor
+audited. A transaction that changes the triggers of a table that it has read now locks or freezes the table. 200 seeds then passed.
+
+## Not built
+
+- **A procedure's `COMMIT`** ends the unit of re-execution. Such a call could start over interactively, as polling does.
+- Cursors in PL/pgSQL, transition tables, `INSTEAD OF` triggers and SQL-standard bodies.
 
 ## Test
 
-`UndoLogTest`, `RestartErrorTest`, `NestedStatementTest`, `DoBlockTest`, `tests/sql/scripts/do_blocks.sql`, and the simulator's
-program `transfer_in_do_block`.
+`UndoLogTest`, `RestartErrorTest`, `NestedStatementTest`, `TriggerTest`, `DoBlockTest`; `do_blocks.sql`, `routines.sql` and `triggers.sql` in
+`tests/sql/scripts`; `tests/clients/test_routines.py`; and the programs of `tests/simulation/sql/plpgsql_programs.cc`.

@@ -281,13 +281,34 @@ std::optional<Conversion> find_bit_conversion(TypeId source, TypeId target) {
   return Conversion{kExplicit, adapt<convert_bits_to_integer>()};
 }
 
+Result<std::int64_t> convert_routine_to_oid(std::string_view name, const Call& call) {
+  return TRY(call.context.object_names->resolve_oid(get_source(call), name));
+}
+
+std::string convert_oid_to_routine(std::int64_t oid, const Call& call) {
+  return call.context.object_names->find_name(get_target(call), static_cast<std::uint32_t>(oid))
+      .value_or(oid == 0 ? "-" : std::to_string(oid));
+}
+
+// regproc and regprocedure hold names. Only one direction is implicit, so a comparison uses OIDs.
+std::optional<Conversion> find_routine_conversion(TypeId source, TypeId target) {
+  const auto is_routine_type = [](TypeId type) {
+    return type == kRegproc || type == kRegprocedure;
+  };
+  if (is_routine_type(source) && target == kOid)
+    return Conversion{kImplicit, adapt<convert_routine_to_oid>(), Volatility::kStable};
+  if (source != kOid || !is_routine_type(target)) return std::nullopt;
+  return Conversion{kAssignment, adapt<convert_oid_to_routine>(), Volatility::kStable};
+}
+
 // Returns whether the text format depends on a setting, the clock or the catalog.
 bool is_text_format_stable(TypeId type, bool is_input) {
   const TypeInfo& info = get_type_info(type);
   if (info.element_type) return is_text_format_stable(*info.element_type, is_input);
   if (is_input && (info.category == TypeCategory::kDatetime || is_enum_type(type))) return true;
   return is_record_type(type) || type == kTimestampTz || type == kRegclass ||
-         type == kRegnamespace || ((is_float_type(type) || type == kInterval) && !is_input);
+         type == kRegnamespace || (type == kRegprocedure && is_input) ||
+         ((is_float_type(type) || type == kInterval) && !is_input);
 }
 
 }  // namespace
@@ -296,7 +317,7 @@ std::optional<Conversion> find_dedicated_conversion(TypeId source, TypeId target
   for (const auto find_conversion :
        {find_number_conversion, find_oid_conversion, find_string_conversion,
         find_datetime_conversion, find_json_conversion, find_integer_code_conversion,
-        find_network_conversion, find_bit_conversion}) {
+        find_network_conversion, find_bit_conversion, find_routine_conversion}) {
     if (const auto conversion = find_conversion(source, target)) return conversion;
   }
   return std::nullopt;

@@ -46,6 +46,11 @@ Result<Function> resolve_operator(std::string_view name, std::span<const TypeId>
   return resolve_routine(get_registry().operators, name, CallSyntax::kOperator, argument_types);
 }
 
+bool is_built_in_function_name(std::string_view name) {
+  return get_registry().functions.has_name(name) || is_postgres_function_name(name) ||
+         is_aggregate_name(name) || is_set_function_name(name);
+}
+
 bool is_aggregate_name(std::string_view name) {
   return get_registry().aggregates.has_name(name);
 }

@@ -58,6 +58,7 @@ constexpr auto kDeclarations = std::to_array<TypeDeclaration>({
     {kRegtype, "regtype", "regtype", TypeCategory::kNumeric, 4, 2211},
     {kRecord, "record", "record", TypeCategory::kPseudo, -1, 2287},
     {kVoid, "void", "void", TypeCategory::kPseudo, 4},
+    {TypeId{2279}, "trigger", "trigger", TypeCategory::kPseudo, 4},
     {kUuid, "uuid", "uuid", TypeCategory::kUser, 16, 2951},
     {kJsonb, "jsonb", "jsonb", TypeCategory::kUser, -1, 3807},
     {kRegnamespace, "regnamespace", "regnamespace", TypeCategory::kNumeric, 4, 4090},

@@ -28,13 +28,17 @@ namespace {
 using enum TypeId;
 
 // There is no catalog of functions, and array_in is the only one that pg_type names.
-Result<Value> parse_function_signature(std::string_view text) {
+Result<Value> parse_function_signature(std::string_view text, const EvaluationContext& context) {
   static const RE2 kArrayInput(
       R"((?i)\s*(pg_catalog\.)?array_in\s*\(\s*cstring\s*,\s*oid\s*,\s*int(4|eger)?\s*\)\s*)");
   if (RE2::FullMatch(text, kArrayInput)) return Value::from_string("array_in(cstring,oid,integer)");
-  return make_error(ErrorCode::kFeatureNotSupported,
-                    R"(regprocedure "{}" is not supported: there is no catalog of functions)",
-                    text);
+  if (context.object_names == nullptr) {
+    return make_error(ErrorCode::kFeatureNotSupported, R"(regprocedure "{}" needs a catalog)",
+                      text);
+  }
+  const std::uint32_t oid = TRY(context.object_names->resolve_oid(kRegprocedure, text));
+  return Value::from_string(
+      context.object_names->find_name(kRegprocedure, oid).value_or(std::string(text)));
 }
 
 constexpr char kJsonbWireVersion = 1;
@@ -82,7 +86,7 @@ Result<Value> parse_valid_text(Type type, std::string_view text, const Evaluatio
       return Value::from_string(
           text.substr(text.starts_with("pg_catalog.") ? text.find('.') + 1 : 0));
     case kRegprocedure:
-      return parse_function_signature(text);
+      return parse_function_signature(text, context);
     case kChar:
       return Value::from_string(TRY(parse_char(text)));
     case kBytea: {

@@ -8,6 +8,7 @@
 #include "sql/binder/coercion.h"
 #include "sql/binder/collation.h"
 #include "sql/catalog/extensions.h"
+#include "types/functions/registry.h"
 #include "types/overload.h"
 
 namespace quorate::binder {
@@ -55,8 +56,11 @@ Result<void> check_schema(StatementState& state, const ast::QualifiedName& name)
 Result<void> check_built_in_call(StatementState& state, const ast::FunctionCall& call) {
   TRY(check_schema(state, call.name));
   if (!call.is_variadic && call.argument_names.empty()) return {};
-  return make_unsupported_error(fmt::format(
-      "VARIADIC or a named argument for {}, which no user has defined,", call.name.name));
+  const std::string& name = call.name.name;
+  if (!is_built_in_function_name(name))
+    return make_error(ErrorCode::kUndefinedFunction, "function {} does not exist", name);
+  return make_unsupported_error(
+      fmt::format("VARIADIC or a named argument for the built-in {}", name));
 }
 
 Result<void> check_plain_call(const ast::FunctionCall& call) {

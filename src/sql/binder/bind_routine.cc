@@ -115,6 +115,13 @@ std::optional<std::vector<TypeId>> find_built_in_overload(const Catalog& catalog
   return std::nullopt;
 }
 
+// Like an untyped literal, an anonymous record can be converted to the type of its parameter.
+std::vector<TypeId> list_convertible_types(std::span<const Expression> arguments) {
+  std::vector<TypeId> types = get_type_ids(arguments);
+  std::ranges::replace(types, TypeId::kRecord, TypeId::kUnknown);
+  return types;
+}
+
 // Returns what a polymorphic type stands for in the call, and any other type itself.
 Result<Type> instantiate_type(Type type, Overload overload,
                               std::span<const TypeId> argument_types) {
@@ -125,6 +132,10 @@ Result<Type> instantiate_type(Type type, Overload overload,
 }
 
 Result<Expression> bind_default(StatementState& state, const RoutineParameter& parameter) {
+  // A default can call its own routine, and each level takes the stack of many expressions.
+  constexpr int kLevelCount = 50;
+  const StatementState::NestingGuard guard(state, kLevelCount);
+  TRY(guard.check_depth());
   const StoredSqlScope stored_sql(state.context);
   // The positions are not in the traced statement.
   BindingTrace* const trace = std::exchange(state.trace, nullptr);
@@ -262,7 +273,9 @@ Result<std::optional<Expression>> try_bind_routine_call(StatementState& state,
   if (routines.empty() && !call.is_procedure) return std::nullopt;
   const Catalog& catalog = *state.context.catalog;
   const std::vector<TypeId> types = get_type_ids(arguments);
-  const Result<Candidate> candidate = select_candidate(catalog, call, routines, types);
+  Result<Candidate> candidate = select_candidate(catalog, call, routines, types);
+  if (!candidate)
+    candidate = select_candidate(catalog, call, routines, list_convertible_types(arguments));
   // A new routine must not capture a call in stored SQL, such as that of an index.
   if (const auto built_in_types = find_built_in_overload(catalog, call, types)) {
     if (!candidate || state.context.is_binding_stored_sql) return std::nullopt;
@@ -273,6 +286,9 @@ Result<std::optional<Expression>> try_bind_routine_call(StatementState& state,
         "calling {} without its schema, although a built-in function accepts the arguments,",
         call.name.name));
   }
+  // A type name can be called to cast.
+  if (!candidate && !call.is_procedure && is_built_in_type_name(call.name.name))
+    return std::nullopt;
   if (!candidate) return Failure(candidate.error());
   TRY(check_callable(*candidate->routine, call));
   record_call(state, *candidate->routine, call.name.position);

@@ -77,6 +77,7 @@ Result<Value> set_setting(SessionContext& context, Arguments arguments) {
 }
 
 Result<Value> sleep_for_seconds(SessionContext& context, Arguments arguments) {
+  context.transaction_state.execution.has_slept = true;
   // Nothing wakes a sleeping fiber early, so cancellation is polled.
   constexpr Duration kPollInterval = std::chrono::milliseconds(10);
   const std::chrono::duration<double> duration(arguments[0].get_float());

@@ -1,13 +1,40 @@
 #include "sql/context/name_resolver.h"
 
+#include <absl/strings/numbers.h>
+
 #include "sql/catalog/object_names.h"
+#include "sql/ddl/routines.h"
 #include "sql/parser/format.h"
+#include "sql/parser/parser.h"
 #include "sql/system/catalog_listing.h"
 #include "sql/system/qualified_names.h"
+#include "sql/system/routine_definitions.h"
+#include "types/functions/registry.h"
 
 namespace quorate {
+namespace {
+
+// text is an OID, a name or a signature.
+Result<std::uint32_t> resolve_routine_text(const StatementContext& context, std::string_view text) {
+  std::uint32_t oid = 0;
+  if (text == "-" || absl::SimpleAtoi(std::string(text), &oid)) return oid;
+  const std::vector<ast::Statement> statements =
+      TRY(parse_statements(fmt::format("COMMENT ON ROUTINE {} IS NULL", text)));
+  if (statements.size() != 1)
+    return make_error(ErrorCode::kInvalidName, R"(invalid function name "{}")", text);
+  const auto& statement =
+      std::get<ast::DdlStatement>(std::get<ast::UtilityStatement>(statements.front().body).body);
+  const ast::RoutineName& name = std::get<ast::AlterRoutine>(statement.body).name;
+  const Result<const RoutineSchema*> routine = resolve_routine(context, name);
+  if (routine || !is_built_in_function_name(name.name.name)) return TRY(routine)->id;
+  return make_error(ErrorCode::kFeatureNotSupported, "the built-in function {} has no OID", text);
+}
+
+}  // namespace
 
 Result<std::uint32_t> CatalogNameResolver::resolve_oid(TypeId type, std::string_view name) {
+  if (type == TypeId::kRegproc || type == TypeId::kRegprocedure)
+    return resolve_routine_text(context_, name);
   const Catalog& catalog = *context_.catalog;
   const SearchPath search_path = context_.get_search_path();
   if (type == TypeId::kRegtype) return get_oid(TRY(resolve_type_text(catalog, name, search_path)));
@@ -19,6 +46,13 @@ Result<std::uint32_t> CatalogNameResolver::resolve_oid(TypeId type, std::string_
 }
 
 std::optional<std::string> CatalogNameResolver::find_name(TypeId type, std::uint32_t oid) {
+  if (type == TypeId::kRegproc || type == TypeId::kRegprocedure) {
+    const auto* routine = context_.catalog->find_object<RoutineSchema>(oid);
+    if (routine == nullptr) return std::nullopt;
+    const RoutineFormatter formatter(context_, /*is_qualified=*/false);
+    return formatter.format_routine_name(*routine) +
+           (type == TypeId::kRegproc ? "" : formatter.format_input_types(*routine));
+  }
   if (type == TypeId::kRegtype) {
     const std::optional<TypeId> id = context_.catalog->find_type_by_oid(oid);
     if (!id) return std::nullopt;

@@ -61,6 +61,11 @@ struct ExecutionState {
   bool has_postponed_turn = false;
   // The current statement has found a row locked, on current data.
   bool has_lock_refusal = false;
+  bool has_slept = false;
+  // A one-shot execution has ended because its nested statements need snapshots of their own.
+  bool needs_statement_snapshots = false;
+  // That of the first nested query that reads a table.
+  std::optional<MonotonicTime> nested_read_time;
   bool has_requested_id = false;
   // A sequence of the snapshot was needed after another transaction had dropped it, or a setval
   // has followed a cached value that was not the newest.
@@ -80,6 +85,8 @@ struct TransactionState {
   bool is_single_query = false;
   // It is interactive and not a single query, so it inherits the reservation of a loser.
   bool may_be_retry = false;
+  // It is one-shot, but its requests can still be executed interactively instead.
+  bool may_become_interactive = false;
   // A statement or the commit has failed with kSerializationFailure.
   bool has_lost = false;
   // How often it has started over as a one-shot transaction, for a snapshot that follows a lock.

@@ -34,7 +34,7 @@ Result<Type> resolve_parameter_type(const StatementContext& context,
                                     const ast::ParameterType& syntax) {
   const std::span<const TypeInfo> types = get_all_types();
   const auto info = std::ranges::find(types, syntax.name.name, &TypeInfo::name);
-  if (info != types.end() && is_polymorphic_type(info->id) && info->id != TypeId::kAny)
+  if (info != types.end() && info->name.starts_with("any") && info->id != TypeId::kAny)
     return Type{info->id};
   const Type type = TRY(syntax.column.empty() ? resolve_type_name(context, syntax.name)
                                               : resolve_column_type(context, syntax));

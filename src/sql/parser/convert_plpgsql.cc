@@ -285,6 +285,29 @@ class ProgramConverter {
     return block;
   }
 
+  // text is "[index] := value".
+  Result<Body> convert_element_assignment(const PLpgSQL_stmt_assign& node, std::string_view text) {
+    int depth = 0;
+    const std::size_t length =
+        std::ranges::find_if(text,
+                             [&](char character) {
+                               depth += int{character == '['} - int{character == ']'};
+                               return depth == 0 || character == '\'';
+                             }) -
+        text.begin();
+    const std::size_t value_start = text.find('=', length) + 1;
+    const Target target = convert_target(node.varno);
+    if (depth != 0 || !target.field_name.empty() ||
+        text.find_first_of("[.", length) < value_start) {
+      return make_unsupported_error("this assignment to a part of an array");
+    }
+    const Sql index{fmt::format("SELECT {}", text.substr(1, length - 1)),
+                    convert_scope(node.expr->ns)};
+    return Assignment{target,
+                      convert_assigned_value(std::string(text.substr(value_start)), node.expr->ns),
+                      index};
+  }
+
   Result<Body> convert_body(const PLpgSQL_stmt_assign& node) {
     // The text starts with the target. Comments have been removed.
     const std::string_view text = node.expr->query;
@@ -293,8 +316,7 @@ class ProgramConverter {
       is_quoted ^= character == '"';
       return !is_quoted && (character == '=' || character == '[');
     });
-    if (end == text.end() || *end == '[')
-      return make_unsupported_error("assignment to an array element");
+    if (*end == '[') return convert_element_assignment(node, text.substr(end - text.begin()));
     return Assignment{convert_target(node.varno),
                       convert_assigned_value({std::next(end), text.end()}, node.expr->ns)};
   }
@@ -375,7 +397,8 @@ class ProgramConverter {
     const PLpgSQL_nsitem* const item =
         plpgsql_ns_lookup(node.expr->ns, /*localmode=*/false,
                           normalize_word(node.expr->query).c_str(), nullptr, nullptr, nullptr);
-    if (item == nullptr) return Return{.value = convert_value(node.expr)};
+    if (item == nullptr || item->itemno < placeholder_count_)
+      return Return{.value = convert_value(node.expr)};
     return Return{.variable = resolve_variable(item->itemno)};
   }
 

@@ -77,6 +77,8 @@ struct Block {
 struct Assignment {
   Target target;
   Sql value;
+  // Set if only this element of an array is assigned.
+  std::optional<Sql> index{};
 };
 
 struct Branch {

@@ -91,6 +91,7 @@ std::set<std::string> list_qualifiers(std::string_view text) {
   for (std::size_t end = text.find('.'); end != std::string_view::npos; end = text.find('.')) {
     const std::string_view prefix = text.substr(0, end);
     text.remove_prefix(end + 1);
+    if (text.empty() || (text.front() != '"' && !is_name_character(text.front()))) continue;
     if (prefix.size() > 2 && prefix.back() == '"') {
       const std::size_t begin = prefix.rfind('"', end - 2) + 1;
       names.emplace(prefix.substr(begin, end - 1 - begin));

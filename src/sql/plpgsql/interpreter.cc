@@ -329,7 +329,11 @@ class Interpreter {
   }
 
   Result<PendingJump> execute_body(const Assignment& assignment) {
-    TRY(variables_.assign_value(assignment.target, TRY(sql_.evaluate_value(assignment.value))));
+    const Value index =
+        assignment.index ? TRY(sql_.evaluate_as(*assignment.index, TypeId::kInt4)) : Value();
+    const TypedValue value = TRY(sql_.evaluate_value(assignment.value));
+    TRY(assignment.index ? variables_.assign_element(assignment.target.variable, index, value)
+                         : variables_.assign_value(assignment.target, value));
     return nullptr;
   }
 

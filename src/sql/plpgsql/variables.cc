@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "types/record.h"
+#include "types/size_limits.h"
 #include "types/wire_format.h"
 
 namespace quorate::plpgsql {
@@ -139,6 +140,28 @@ Result<void> Variables::assign_value(const Target& target, const TypedValue& sou
                       target.field_name);
   }
   return store_value(target.variable, field - variable.columns->begin(), source);
+}
+
+Result<void> Variables::assign_element(VariableIndex index, const Value& subscript,
+                                       const TypedValue& source) {
+  const auto [array, type] = TRY(get_value(index));
+  if (!is_array_type(type.id) || (!subscript.is_null() && subscript.get_integer() < 1)) {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      "only an array element with a positive subscript can be assigned");
+  }
+  if (subscript.is_null())
+    return make_error(ErrorCode::kNullValueNotAllowed, "the subscript of an assignment is NULL");
+  const auto count = static_cast<std::size_t>(subscript.get_integer());
+  std::vector<Value> elements;
+  if (!array.is_null()) elements.assign(array.get_array().begin(), array.get_array().end());
+  if (elements.empty() && count > 1) {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      "an array that starts at subscript {} is not supported", count);
+  }
+  TRY(check_value_size(count * sizeof(Value)));
+  elements.resize(std::max(elements.size(), count));
+  elements[count - 1] = TRY(convert_value(source, {get_scalar_type(type.id), type.typmod}));
+  return store_value(index, 0, {Value::from_array(std::move(elements)), type.get_base_type()});
 }
 
 Result<void> Variables::assign_row(std::span<const Target> targets, const Columns& columns,

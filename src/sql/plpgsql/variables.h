@@ -92,6 +92,9 @@ class Variables {
 
   // These fail with kOutOfMemory if all variables together exceed the memory of a statement.
   Result<void> assign_value(const Target& target, const TypedValue& source);
+  // Extends the array with NULLs as needed.
+  Result<void> assign_element(VariableIndex index, const Value& subscript,
+                              const TypedValue& source);
   // row is empty to assign NULLs.
   Result<void> assign_row(std::span<const Target> targets, const Columns& columns,
                           std::span<const Value> row);

@@ -188,6 +188,8 @@ Result<void> Batch::execute_one_shot(std::size_t begin, std::size_t end) {
   // The timeout also covers the wait for a first execution, and is not restarted by later ones.
   start_statement_timer();
   sink.begin_withholding();
+  TransactionState& state = session_.context.transaction_state;
+  state.may_become_interactive = true;
   Result<void> result = session_.transactions.run_one_shot([&] {
     is_reexecuting_ = std::exchange(has_executed, true);
     if (is_reexecuting_) session_.undo_log.discard_requests();
@@ -197,6 +199,11 @@ Result<void> Batch::execute_one_shot(std::size_t begin, std::size_t end) {
   });
   // Other sessions have run during the commit.
   prefetch_memory(&session_, sizeof(session_));
+  state.may_become_interactive = false;
+  if (!result && result.error()->code == ErrorCode::kTransactionRollback &&
+      state.execution.needs_statement_snapshots) [[unlikely]] {
+    return repeat_interactively(begin, end);
+  }
   is_reexecuting_ = false;
   if (result && end == step_count_) result = commit_implicit_transaction();
   // The responses before a failed step stand, as in PostgreSQL. Other failures are reported alone.
@@ -212,6 +219,17 @@ Result<void> Batch::execute_one_shot(std::size_t begin, std::size_t end) {
     session_.transactions.roll_back();
   sink.end_withholding();
   return result;
+}
+
+Result<void> Batch::repeat_interactively(std::size_t begin, std::size_t end) {
+  session_.undo_log.reset_execution(ExecutionKind::kInteractive);
+  session_.undo_log.discard_requests();
+  session_.statements.end_undo_log();
+  session_.context.sink.end_withholding();
+  is_reexecuting_ = true;
+  const Result<void> result = execute_steps(begin, end);
+  is_reexecuting_ = false;
+  return result && end == step_count_ ? commit_implicit_transaction() : result;
 }
 
 Result<void> Batch::commit_implicit_transaction() {

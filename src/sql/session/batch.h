@@ -49,6 +49,8 @@ class Batch {
   Result<void> start_portal(Portal& portal);
 
   // Does nothing inside a transaction block, or if the batch does not end its transaction.
+  // Continues execute_one_shot after ExecutionState::needs_statement_snapshots.
+  Result<void> repeat_interactively(std::size_t begin, std::size_t end);
   Result<void> commit_implicit_transaction();
 
   // Leaves an implicit transaction open after the last step.

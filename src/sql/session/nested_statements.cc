@@ -31,7 +31,8 @@ std::optional<std::string_view> find_unsupported_command(const ParsedStatement& 
 
 bool is_catchable(ErrorCode code) {
   return is_data_error(code) && code != ErrorCode::kConnectionFailure &&
-         code != ErrorCode::kOutcomeUnknown && code != ErrorCode::kDataCorrupted;
+         code != ErrorCode::kOutcomeUnknown && code != ErrorCode::kDataCorrupted &&
+         code != ErrorCode::kTransactionRollback;
 }
 
 }  // namespace
@@ -122,6 +123,24 @@ Result<void> NestedStatementExecutor::check_for_interrupt() {
   return context_.transaction->check_for_interrupt();
 }
 
+// Under READ COMMITTED, a routine that waits for another transaction must see its commit. One that
+// writes and has not slept is taken for bulk work, which needs its re-execution more.
+Result<void> NestedStatementExecutor::check_snapshot_age() {
+  constexpr Duration kMaxSnapshotAge = std::chrono::milliseconds(500);
+  ExecutionState& execution = context_.transaction_state.execution;
+  if (!context_.transaction_state.may_become_interactive || context_.statement->has_open_scans ||
+      context_.settings.get_isolation() != IsolationLevel::kReadCommitted) {
+    return {};
+  }
+  const MonotonicTime now = context_.shared.loop.get_time();
+  if (!execution.nested_read_time) execution.nested_read_time = now;
+  if (!execution.has_slept &&
+      (execution.has_writing_statement || now - *execution.nested_read_time < kMaxSnapshotAge))
+    return {};
+  execution.needs_statement_snapshots = true;
+  return make_error(ErrorCode::kTransactionRollback, "a nested statement needs a newer snapshot");
+}
+
 Result<void> NestedStatementExecutor::check_depth() {
   const auto address = std::bit_cast<std::uintptr_t>(__builtin_frame_address(0));
   if (depth_ == 0) stack_address_ = address;
@@ -165,6 +184,8 @@ Result<std::shared_ptr<CachedPlan>> NestedStatementExecutor::prepare_portal(
 Result<void> NestedStatementExecutor::start_portal(const std::shared_ptr<CachedPlan>& plan,
                                                    Portal& portal) {
   if (context_.statement->access_limit == TableAccess::kFull) {
+    if (plan && plan->kind == StatementKind::kRead && plan->plan->uses_snapshot())
+      TRY(check_snapshot_age());
     const bool is_expression = plan && plan->kind == StatementKind::kRead &&
                                !plan->plan->uses_snapshot() && !scans_virtual_table(*plan->plan);
     return is_expression && !context_.needs_replay_entry()

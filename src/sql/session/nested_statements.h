@@ -25,6 +25,7 @@ class NestedStatementExecutor final : public NestedExecutor {
 
  private:
   Result<void> check_depth();
+  Result<void> check_snapshot_age();
   // Makes frame that of the innermost statement until the result is destroyed.
   auto push_frame(StatementFrame& frame);
   [[nodiscard]] TableAccess get_nested_access() const;

@@ -18,8 +18,8 @@ struct EmptyTable {
   const char* columns;
 };
 
-// Built-in operators are not listed. There is no cast between oid and regproc, so a column that
-// names a function has the one of these types to which pg_dump casts it.
+// Built-in operators are not listed. A column that names a function has the type to which pg_dump
+// casts it.
 constexpr auto kEmptyTables = std::to_array<EmptyTable>({
     {2602, "pg_amop", "oid amopfamily"},
     {2603, "pg_amproc", "oid amprocfamily"},

@@ -126,6 +126,14 @@ std::string RoutineFormatter::format_routine_name(const RoutineSchema& routine) 
                                routine.name);
 }
 
+std::string RoutineFormatter::format_input_types(const RoutineSchema& routine) const {
+  std::vector<std::string> names;
+  for (const Type type : routine.list_input_types()) {
+    names.push_back(format_type_name(type));
+  }
+  return fmt::format("({})", fmt::join(names, ","));
+}
+
 std::string RoutineFormatter::format_trigger(const TableSchema& table, const TriggerSchema& trigger,
                                              bool is_pretty) const {
   const Catalog& catalog = *context_.catalog;

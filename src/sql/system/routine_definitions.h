@@ -26,6 +26,8 @@ class RoutineFormatter {
   [[nodiscard]] std::string format_trigger(const TableSchema& table, const TriggerSchema& trigger,
                                            bool is_pretty = false) const;
   [[nodiscard]] std::string format_routine_name(const RoutineSchema& routine) const;
+  // Returns text such as "(integer,text)".
+  [[nodiscard]] std::string format_input_types(const RoutineSchema& routine) const;
 
  private:
   [[nodiscard]] std::string format_type_name(Type type) const;

@@ -269,11 +269,6 @@ std::vector<int> list_attribute_numbers(const TriggerSchema& trigger) {
   return numbers;
 }
 
-std::string format_trigger_function(const TriggerEntry& trigger, const StatementContext& context) {
-  return make_formatter(context).format_routine_name(
-      *context.catalog->find_object<RoutineSchema>(trigger.routine_id));
-}
-
 // The optional argument omits the qualifier of a visible table.
 Result<Value> evaluate_get_triggerdef(StatementContext& context, std::span<const Value> arguments) {
   const auto id = static_cast<ObjectId>(arguments[0].get_integer());
@@ -293,7 +288,7 @@ void add_pg_trigger(SystemObjects& objects) {
        {"tgrelid", kOid, [](const Item& item) { return item.table->id; }},
        {"tgparentid", kOid, 0},
        {"tgname", kName, &Item::name},
-       {"tgfoid", kRegproc, format_trigger_function},
+       {"tgfoid", kOid, &Item::routine_id},
        {"tgtype", kInt2, get_type_bits},
        {"tgenabled", kChar, [](const Item& item) { return item.is_enabled ? 'O' : 'D'; }},
        {"tgisinternal", kBool, false},

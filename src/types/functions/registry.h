@@ -108,6 +108,8 @@ struct Registry {
 
 // For a name that the registry lacks, returns whether PostgreSQL may have such a function.
 [[nodiscard]] bool is_postgres_function_name(std::string_view name);
+// Includes those that are not implemented.
+[[nodiscard]] bool is_built_in_function_name(std::string_view name);
 
 // Each is defined in the file of the same name.
 void register_aggregates(Registry& registry);

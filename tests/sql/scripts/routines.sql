@@ -96,6 +96,20 @@ END $$;
 SELECT relabel(crate, label || '!'), to_jsonb(relabel(crate, label)) FROM crate ORDER BY id;
 CREATE FUNCTION find_crate(int) RETURNS crate LANGUAGE sql AS 'SELECT crate FROM crate WHERE id >= $1 ORDER BY id';
 SELECT find_crate(9), * FROM find_crate(2);
+SELECT relabel((7, 'a', 14), 'b');
+
+CREATE FUNCTION fill(n int) RETURNS numeric[] LANGUAGE plpgsql AS $$ DECLARE a numeric(3,1)[]; BEGIN
+  IF n = 0 THEN RAISE NOTICE 'Returns null.Always'; RETURN NULL; END IF; --
+  a[1] := 1.26; a[a[1] + n] = '4'; a [ 1 ] := a[1] * 2; RETURN a; --
+END $$;
+SELECT fill(0), fill(3);
+CREATE OR REPLACE FUNCTION increment(INOUT counter int = 0) LANGUAGE sql AS 'SELECT counter + 1';
+CREATE OR REPLACE FUNCTION increment(INOUT counter int = increment()) LANGUAGE sql AS 'SELECT counter + 1';
+-- errors
+SELECT fill(NULL);
+SELECT increment();
+
+DROP FUNCTION increment;
 
 -- Procedures.
 CREATE PROCEDURE weigh(crate_id int, INOUT amount numeric, OUT name text) LANGUAGE plpgsql AS $$ BEGIN
@@ -193,6 +207,11 @@ INSERT INTO parcel (id) VALUES (2), (DEFAULT) RETURNING *;
 -- The catalog.
 COMMENT ON FUNCTION divide IS 'Divides';
 SELECT proname, prokind, provolatile, proisstrict, prosecdef, proretset, pronargs, pronargdefaults, proargmodes, proargnames, proconfig, procost, prorows, lanname, obj_description(p.oid, 'pg_proc'), pg_function_is_visible(p.oid), pg_get_function_result(p.oid), pg_get_function_identity_arguments(p.oid), pg_get_functiondef(p.oid) FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE pronamespace IN ('public'::regnamespace, 'depot'::regnamespace) ORDER BY 1;
+SELECT 'DIVIDE(int4, int)'::regprocedure, pg_get_function_result('depot.first_id'::regproc), 'add(text, text)'::regprocedure::oid::regproc;
+SELECT oid::regprocedure FROM pg_proc WHERE oid = 'relabel'::regproc OR proname = 'first_id';
+-- errors
+SELECT 'divide(int)'::regprocedure;
+
 SELECT routine_name, routine_type, security_type FROM information_schema.routines WHERE routine_schema = 'depot';
 DROP SCHEMA depot CASCADE;
 -- errors

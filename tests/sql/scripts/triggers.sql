@@ -65,6 +65,7 @@ ALTER TABLE crate DROP version;
 COMMENT ON TRIGGER heavier ON crate IS 'Traces';
 ALTER TRIGGER opening ON crate RENAME TO starting;
 SELECT tgname, tgtype, tgenabled, tgnargs, tgattr, tgfoid::regproc, obj_description(oid, 'pg_trigger'), pg_get_triggerdef(oid) FROM pg_trigger WHERE NOT tgisinternal ORDER BY 1;
+SELECT DISTINCT proname, prorettype::regtype FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE NOT tgisinternal;
 SELECT trigger_name, event_manipulation, action_timing, action_orientation FROM information_schema.triggers WHERE event_object_table = 'item' ORDER BY 1, 2;
 ALTER TABLE crate DROP version CASCADE;
 -- errors

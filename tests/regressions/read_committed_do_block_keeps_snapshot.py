@@ -1,6 +1,6 @@
-"""Under READ COMMITTED, an autocommit DO block that polls a row never sees its change.
+"""Under READ COMMITTED, an autocommit DO block that polls a row never saw its change.
 
-Each statement should get a new snapshot, as in PostgreSQL. The loop runs until statement_timeout.
+Each statement should get a new snapshot, as in PostgreSQL. The loop ran until statement_timeout.
 --control runs the block inside BEGIN.
 """
 import argparse
