@@ -6,6 +6,7 @@
 
 #include "runtime/fiber.h"
 #include "sql/builtins/restore_script.h"
+#include "sql/builtins/sequences_view.h"
 #include "sql/catalog/object_names.h"
 #include "sql/context/session_context.h"
 #include "sql/plan/privileges.h"
@@ -287,6 +288,7 @@ void add_session_objects(SystemObjects& objects) {
                                  {.name = "boot_val", .type = {kText}, .id = 3}},
                      .generate_rows = list_settings});
   add_restore_script_table(objects);
+  add_sequences_view(objects);
 }
 
 }  // namespace quorate

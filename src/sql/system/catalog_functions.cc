@@ -308,6 +308,11 @@ Result<Value> evaluate_get_expr(StatementContext& context, Arguments arguments) 
   return make_value(TRY(format_visible_expression(context, arguments[0].get_string())));
 }
 
+// As for PostgreSQL's built-in tablespaces, which are the only ones.
+Result<Value> evaluate_tablespace_location(StatementContext& /*context*/, Arguments /*arguments*/) {
+  return Value::from_string("");
+}
+
 Result<Value> return_null(StatementContext& /*context*/, Arguments /*arguments*/) {
   return Value();
 }
@@ -353,6 +358,7 @@ void add_catalog_functions(SystemObjects& objects) {
                 evaluate_has_schema_privilege);
   add_overloads(objects, "has_database_privilege", {{kText, kText}}, kBool,
                 evaluate_has_database_privilege);
+  add_overloads(objects, "pg_tablespace_location", {{kOid}}, kText, evaluate_tablespace_location);
   add_overloads(objects, "pg_has_role", {{kName, kText}}, kBool, evaluate_has_role);
   add_overloads(objects, "acldefault", {{kChar, kOid}}, kTextArray, evaluate_acldefault);
   add_overloads(objects, "pg_get_expr", {{kText, kOid}, {kText, kOid, kBool}}, kText,

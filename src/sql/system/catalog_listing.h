@@ -157,6 +157,10 @@ inline constexpr auto kNamespaceOfItem = [](const auto* schema, const StatementC
 inline constexpr auto kNamespaceOfTable = [](const auto& item, const StatementContext& context) {
   return context.catalog->get_namespace_of(item.table->id);
 };
+inline constexpr auto kCacheSizeOfSequence = [](const SequenceSchema* sequence,
+                                                const StatementContext& context) {
+  return context.catalog->find_cache_size(*sequence).value_or(1);
+};
 
 [[nodiscard]] std::string_view get_namespace_comment(const Catalog& catalog, ObjectId namespace_id);
 [[nodiscard]] ColumnList get_index_columns(IndexReference index);

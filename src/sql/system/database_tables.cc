@@ -297,6 +297,21 @@ void add_pg_roles(SystemObjects& objects) {
                            {"rolbypassrls", kBool, false},
                            {"rolconfig", kTextArray, format_role_settings},
                            {"oid", kOid, &Item::id}});
+  const auto list_users = [](const StatementContext& context) {
+    std::vector<Item> roles = list_roles(context);
+    std::erase_if(roles, [](const Item& role) { return !role.can_log_in; });
+    return roles;
+  };
+  add_virtual_table<Item>(objects, {12240, "pg_user"}, list_users,
+                          {{"usename", kName, &Item::name},
+                           {"usesysid", kOid, &Item::id},
+                           {"usecreatedb", kBool, false},
+                           {"usesuper", kBool, &Item::is_superuser},
+                           {"userepl", kBool, false},
+                           {"usebypassrls", kBool, false},
+                           {"passwd", kText, "********"},
+                           {"valuntil", kTimestampTz, kNull},
+                           {"useconfig", kTextArray, format_role_settings}});
 }
 
 void add_pg_get_keywords(SystemObjects& objects) {

@@ -39,14 +39,18 @@ constexpr auto kEmptyTables = std::to_array<EmptyTable>({
     {3394, "pg_init_privs", "objoid classoid objsubid:int4 privtype:char initprivs:text[]"},
     {2995, "pg_largeobject_metadata", "oid lomowner lomacl:text[]"},
     {12004, "pg_matviews", "schemaname:name matviewname:name definition:text"},
-    {2616, "pg_opclass", "oid opcmethod opcname:name opcnamespace opcowner opcdefault:bool"},
     {2617, "pg_operator",
      "oid oprname:name oprnamespace oprowner oprkind:char oprleft oprright oprcode"},
     {2753, "pg_opfamily", "oid opfmethod opfname:name opfnamespace opfowner"},
     {3350, "pg_partitioned_table", "partrelid partstrat:char partclass:oidvector"},
+    {12242, "pg_policies",
+     "schemaname:name tablename:name policyname:name permissive:text roles:name[] cmd:text "
+     "qual:text with_check:text"},
     {3256, "pg_policy",
      "oid polname:name polrelid polcmd:char polpermissive:bool polroles:oid[] polqual:text "
      "polwithcheck:text"},
+    {12243, "pg_prepared_xacts",
+     "transaction:xid8 gid:text prepared:timestamptz owner:name database:name"},
     {6104, "pg_publication",
      "oid pubname:name pubowner puballtables:bool pubinsert:bool pubupdate:bool pubdelete:bool "
      "pubtruncate:bool pubviaroot:bool"},

@@ -107,10 +107,25 @@ std::optional<int> get_datetime_precision(const ColumnEntry& entry) {
                           typmod == kNoTypmod ? kMicrosecondDigits : typmod);
 }
 
+const SequenceSchema* find_identity_sequence(const Catalog& catalog, const ColumnEntry& entry) {
+  if (entry.column->identity == IdentityKind::kNone) return nullptr;
+  const auto sequences = catalog.list_owned_sequences(entry.relation.id);
+  const auto sequence =
+      std::ranges::find(sequences, entry.column->id, &SequenceSchema::owner_column_id);
+  return sequence == sequences.end() ? nullptr : *sequence;
+}
+
 void add_columns_view(SystemObjects& objects) {
   using Item = ColumnEntry;
   const auto is_identity = [](const Item& item) {
     return item.column->identity != IdentityKind::kNone;
+  };
+  const auto format_identity_parameter = [](auto parameter) {
+    return [parameter](const Item& item, const StatementContext& context) {
+      const SequenceSchema* sequence = find_identity_sequence(*context.catalog, item);
+      if (sequence == nullptr) return std::optional<std::string>();
+      return std::optional(fmt::to_string(std::invoke(parameter, *sequence)));
+    };
   };
   add_view<Item>(
       objects, 13004, "columns", "table_catalog", list_table_columns,
@@ -164,6 +179,15 @@ void add_columns_view(SystemObjects& objects) {
         [=](const Item& item) {
           const bool is_always = item.column->identity == IdentityKind::kAlways;
           return make_optional_if(is_identity(item), is_always ? "ALWAYS" : "BY DEFAULT");
+        }},
+       {"identity_start", kVarchar, format_identity_parameter(&SequenceSchema::start)},
+       {"identity_increment", kVarchar, format_identity_parameter(&SequenceSchema::increment)},
+       {"identity_maximum", kVarchar, format_identity_parameter(&SequenceSchema::maximum)},
+       {"identity_minimum", kVarchar, format_identity_parameter(&SequenceSchema::minimum)},
+       {"identity_cycle", kVarchar,
+        [](const Item& item, const StatementContext& context) {
+          const SequenceSchema* sequence = find_identity_sequence(*context.catalog, item);
+          return format_flag(sequence != nullptr && sequence->is_cyclic);
         }},
        {"is_generated", kVarchar,
         [](const Item& item) { return item.column->is_generated() ? "ALWAYS" : "NEVER"; }},

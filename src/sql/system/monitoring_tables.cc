@@ -112,12 +112,24 @@ void add_table_io_statistics(SystemObjects& objects) {
                                          {"relname", kName, &TableSchema::name}});
 }
 
+// drizzle-kit finds the indexes of a table in this view. Scans are not counted by index.
+void add_index_statistics(SystemObjects& objects) {
+  using Item = IndexReference;
+  add_virtual_table<Item>(objects, {12244, "pg_stat_user_indexes"}, list_indexes,
+                          {{"relid", kOid, [](Item item) { return item.table->id; }},
+                           {"indexrelid", kOid, [](Item item) { return item.index->id; }},
+                           {"schemaname", kName, kNamespaceOfTable},
+                           {"relname", kName, [](Item item) { return item.table->name; }},
+                           {"indexrelname", kName, [](Item item) { return item.index->name; }}});
+}
+
 }  // namespace
 
 void add_monitoring_tables(SystemObjects& objects, const TransactionManager& transaction_manager) {
   add_hot_pages(objects, transaction_manager);
   add_counters(objects, transaction_manager);
   add_table_io_statistics(objects);
+  add_index_statistics(objects);
 }
 
 }  // namespace quorate

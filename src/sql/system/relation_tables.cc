@@ -6,6 +6,7 @@
 #include "sql/catalog/object_names.h"
 #include "sql/system/catalog_listing.h"
 #include "sql/system/definitions.h"
+#include "sql/system/operator_classes.h"
 #include "sql/system/system_catalog.h"
 #include "sql/system/table_builder.h"
 
@@ -248,8 +249,7 @@ void add_pg_index(SystemObjects& objects) {
        {"indisreplident", kBool, false},
        {"indkey", kInt2Vector, get_key_numbers},
        {"indcollation", kOidVector, get_key_collations},
-       {"indclass", kOidVector,
-        [=](const Item& item) { return std::vector<ObjectId>(count_columns(item)); }},
+       {"indclass", kOidVector, list_operator_class_ids},
        {"indoption", kInt2Vector, get_index_options},
        {"indexprs", kText, format_key_expressions},
        {"indpred", kText, [](const Item& item) {
@@ -321,10 +321,7 @@ void add_pg_sequence(SystemObjects& objects) {
                            {"seqincrement", kInt8, &SequenceSchema::increment},
                            {"seqmax", kInt8, &SequenceSchema::maximum},
                            {"seqmin", kInt8, &SequenceSchema::minimum},
-                           {"seqcache", kInt8,
-                            [](Item item, const StatementContext& context) {
-                              return context.catalog->find_cache_size(*item).value_or(1);
-                            }},
+                           {"seqcache", kInt8, kCacheSizeOfSequence},
                            {"seqcycle", kBool, &SequenceSchema::is_cyclic}});
 }
 
@@ -366,6 +363,7 @@ void add_relation_tables(SystemObjects& objects) {
   add_pg_attribute(objects);
   add_pg_attrdef(objects);
   add_pg_index(objects);
+  add_pg_opclass(objects);
   add_pg_constraint(objects);
   add_pg_sequence(objects);
   add_pg_description(objects);

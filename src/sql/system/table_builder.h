@@ -81,7 +81,7 @@ struct VirtualColumn {
 };
 
 template <typename Item>
-using ItemLister = std::function<Result<std::vector<Item>>(const StatementContext&)>;
+using ItemLister = std::function<Result<std::vector<Item>>(StatementContext&)>;
 
 struct VirtualTableName {
   // The OID of the same table in PostgreSQL, where it is fixed.

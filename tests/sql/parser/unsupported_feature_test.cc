@@ -8,7 +8,7 @@ namespace {
 TEST(UnsupportedFeatureTest, ErrorNamesTheFeature) {
   LocalDatabase database;
   const std::vector<std::pair<std::string, std::string>> cases = {
-      {"TABLE pg_policies", "pg_policies"},
+      {"TABLE pg_rules", "pg_rules"},
       {"TABLE pg_catalog.pg_replication_slots", "pg_replication_slots"},
       {"SELECT provariadic FROM pg_proc", "provariadic"},
       {"SELECT (SELECT c.relfilenode) FROM pg_class c", "relfilenode"},
@@ -31,7 +31,7 @@ TEST(UnsupportedFeatureTest, NameThatPostgresLacksIsUndefined) {
   EXPECT_EQ(database.execute("TABLE pg_missing").sqlstate, "42P01");
   EXPECT_EQ(database.execute("SELECT relhasoids FROM pg_class").sqlstate, "42703");
   EXPECT_EQ(database.execute("SELECT s.provariadic FROM pg_proc, (SELECT) s").sqlstate, "42703");
-  EXPECT_THAT(database.query_column("SELECT to_regclass('pg_policies')"),
+  EXPECT_THAT(database.query_column("SELECT to_regclass('pg_rules')"),
               testing::ElementsAre("NULL"));
 }
 
