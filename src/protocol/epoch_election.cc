@@ -22,6 +22,7 @@ void EpochElection::enter_phase(Phase phase) {
   phase_ = phase;
   phase_ticks_ = 0;
   replies_ = {};
+  registrations_ = {};
   if (phase == Phase::kBackingOff) {
     PROBE("election.backed_off");
     ++failure_count_;
@@ -39,6 +40,10 @@ void EpochElection::send_requests() {
                                        .candidate = context_.get_process(),
                                        .epoch = phase_ == Phase::kPolling ? 0 : epoch_});
   if (phase_ == Phase::kAppending) context_.send(replicas, marker_request_);
+  if (phase_ == Phase::kRegistering) {
+    context_.send(context_.get_placement().get_log_replicas(kRegistrySlot),
+                  RegistrationRequest{.slot = slot_, .epoch = epoch_});
+  }
 }
 
 void EpochElection::tick() {
@@ -97,11 +102,25 @@ void EpochElection::handle(NodeId sender, const LogStatusReport& report) {
   if (!replica_index || phase_ != Phase::kAppending) return;
   tracker_.record(*replica_index, report.status);
   if (tracker_.get_chosen().epoch == epoch_) {
-    phase_ = Phase::kIdle;
-    on_success_(marker_request_.entry.header);
+    marker_kind_ == EntryKind::kOpenMarker ? enter_phase(Phase::kRegistering) : report_success();
   } else if (report.status.promised_epoch > epoch_) {
     enter_phase(Phase::kBackingOff);
   }
+}
+
+void EpochElection::handle(NodeId sender, const RegistrationReply& reply) {
+  const auto replica_index = context_.get_placement().find_log_replica(kRegistrySlot, sender);
+  if (!replica_index || phase_ != Phase::kRegistering) return;
+  registrations_.record(*replica_index, reply.incarnations, reply);
+  const auto is_current = [&](const RegistrationReply& other) {
+    return other.request.slot == slot_ && other.request.epoch == epoch_;
+  };
+  if (registrations_.count_if(is_current) >= kQuorum) report_success();
+}
+
+void EpochElection::report_success() {
+  phase_ = Phase::kIdle;
+  on_success_(marker_request_.entry.header);
 }
 
 }  // namespace quorate

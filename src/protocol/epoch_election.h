@@ -9,7 +9,7 @@ namespace quorate {
 
 // Acquires the next epoch of one log and gets a marker entry chosen in it (L4), which ends every
 // earlier epoch. A writer opens its slot this way, and a storage node closes a silent writer's.
-// Retries until it succeeds or is cancelled.
+// A writer's epoch is then registered (L6). Retries until it succeeds or is cancelled.
 class EpochElection {
  public:
   using SuccessHandler = absl::AnyInvocable<void(const EntryHeader& marker)>;
@@ -25,20 +25,27 @@ class EpochElection {
   void cancel() { phase_ = Phase::kIdle; }
 
   // Returns whether replicas may have granted an epoch to this run.
-  [[nodiscard]] bool is_past_poll() const {
-    return phase_ == Phase::kRequesting || phase_ == Phase::kAppending;
-  }
+  [[nodiscard]] bool is_past_poll() const { return phase_ > Phase::kPolling; }
 
   void tick();
   void handle(NodeId sender, const EpochReply& reply);
   void handle(NodeId sender, const LogStatusReport& report);
+  void handle(NodeId sender, const RegistrationReply& reply);
 
  private:
-  enum class Phase : std::uint8_t { kIdle, kBackingOff, kPolling, kRequesting, kAppending };
+  enum class Phase : std::uint8_t {
+    kIdle,
+    kBackingOff,
+    kPolling,
+    kRequesting,
+    kAppending,
+    kRegistering
+  };
 
   void enter_phase(Phase phase);
   void send_requests();
   void append_marker();
+  void report_success();
 
   NodeContext& context_;
   Slot slot_;
@@ -56,6 +63,7 @@ class EpochElection {
   ReplySet<EpochReply> replies_;
   AppendRequest marker_request_;
   ChosenTracker tracker_;
+  ReplySet<RegistrationReply> registrations_;
 };
 
 }  // namespace quorate

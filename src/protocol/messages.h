@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "page/page_range.h"
+#include "protocol/epoch_registry.h"
 #include "protocol/history_messages.h"
 #include "protocol/incarnations.h"
 #include "protocol/log_history.h"
@@ -160,6 +161,17 @@ struct EpochReply {
   EntryHeader last_header;
 };
 
+// L6. To the replicas of log kRegistrySlot.
+struct RegistrationRequest {
+  Slot slot = 0;
+  Epoch epoch = 0;
+};
+
+struct RegistrationReply {
+  RegistrationRequest request;
+  Incarnations incarnations{};
+};
+
 struct Heartbeat {
   Slot slot = 0;
   ProcessId owner = ProcessId::kNone;
@@ -236,6 +248,7 @@ struct RestartReply {
   LogStatus status;
   // As in RestartRequest.
   LogHistories histories;
+  EpochRegistry registry;
 };
 
 // E1. A node sends it to every storage node while one of its log replicas is inactive.
@@ -247,6 +260,8 @@ struct DependencyReport {
   std::array<bool, kSlotCount> is_active{};
   // As in RestartRequest.
   LogHistories histories;
+  // As in SyncReply.
+  EpochRegistry registry;
 };
 
 // M3. From a promoted replica to the node that it replaces.
@@ -263,6 +278,7 @@ struct HandoverReply {
   bool is_active = false;
   bool is_empty = true;
   LogStatus status;
+  EpochRegistry registry;
 };
 
 // --- Following the logs ---
@@ -332,6 +348,9 @@ struct SyncReply {
   std::int64_t reference_time = 0;
   // The last time that the receiver's previous process can have shown, or 0 if unknown (B11).
   std::int64_t previous_process_time = 0;
+  // Complete only among the replicas of log kRegistrySlot. Any node marks the logs that it knows to
+  // have entries.
+  EpochRegistry registry;
 };
 
 // --- Pages ---
@@ -520,15 +539,17 @@ struct RelayedPacket {
 };
 
 // The order of the alternatives is part of the wire format.
-using Message = std::variant<
-    VoteRequest, VoteReply, AbortNotice, CommitNotice, FenceRequest, FenceReply, ClaimUpdate,
-    TurnNotice, AppendRequest, LogStatusReport, EpochRequest, EpochReply, Heartbeat, CopyLogRequest,
-    CopyLogReply, RestartRequest, RestartReply, ChosenEntry, FetchRequest, FetchReply, SyncRequest,
-    SyncReply, PageRequest, PageReply, CheckpointReport, CopyPagesRequest, CopyPagesReply,
-    ForeignAbortNotice, WatchRequest, WatchReply, CheckpointRequest, MembershipNotice, MemberStatus,
-    HandoverRequest, HandoverReply, PageComparison, SnapshotHold, LinkReport, RelayedPacket,
-    LostEntryNotice, TickCountNotice, ForcedRestartNotice, MembershipRequest, BackfillRequest,
-    BackfillReply, DependencyReport, HealthRequest, HealthReply>;
+using Message =
+    std::variant<VoteRequest, VoteReply, AbortNotice, CommitNotice, FenceRequest, FenceReply,
+                 ClaimUpdate, TurnNotice, AppendRequest, LogStatusReport, EpochRequest, EpochReply,
+                 Heartbeat, CopyLogRequest, CopyLogReply, RestartRequest, RestartReply, ChosenEntry,
+                 FetchRequest, FetchReply, SyncRequest, SyncReply, PageRequest, PageReply,
+                 CheckpointReport, CopyPagesRequest, CopyPagesReply, ForeignAbortNotice,
+                 WatchRequest, WatchReply, CheckpointRequest, MembershipNotice, MemberStatus,
+                 HandoverRequest, HandoverReply, PageComparison, SnapshotHold, LinkReport,
+                 RelayedPacket, LostEntryNotice, TickCountNotice, ForcedRestartNotice,
+                 MembershipRequest, BackfillRequest, BackfillReply, DependencyReport, HealthRequest,
+                 HealthReply, RegistrationRequest, RegistrationReply>;
 
 // What the network carries.
 struct Packet {

@@ -16,13 +16,15 @@ class DependencyTracker {
   // The position has no epoch.
   [[nodiscard]] const AppliedEntry& get_dependency() const { return dependency_; }
 
-  // Returns the replicas that have not reported, of each log without three active ones that have.
-  // Any of them may hold an entry with a later dependency, which its log would adopt (R2).
+  // Returns the replicas that have not reported, of each used log without three active ones that
+  // have. Any of them may hold an entry with a later dependency, which its log would adopt (R2).
   [[nodiscard]] NodeSet get_missing_nodes(const Placement& placement) const;
 
  private:
   AppliedEntry dependency_;
   NodeSet reporting_nodes_;
+  // Complete once no replica of log kRegistrySlot is missing.
+  EpochRegistry registry_;
   // Per log, the nodes that have reported an active replica of it.
   std::array<NodeSet, kSlotCount> active_nodes_;
 };

@@ -135,11 +135,21 @@ LogHistories StorageNode::get_checkpointed_histories() const {
   return histories;
 }
 
+// E1: if the registry was lost beyond the fault limit, a log with evidence is still not skipped.
+EpochRegistry StorageNode::get_registry() const {
+  EpochRegistry registry = logs_.get_registry();
+  registry.merge(witnessed_logs_);
+  registry.mark_used_logs(get_indexes(database_.get_checkpoint().logs));
+  registry.mark_used_logs(context_.get_history_guard().get_page_origins());
+  return registry;
+}
+
 // E1: a writer has applied the dependencies of each entry, even of an unchosen one.
 DependencyReport StorageNode::create_dependency_report(bool requests_reply) const {
   const HistoryGuard& guard = context_.get_history_guard();
   DependencyReport report{.requests_reply = requests_reply,
-                          .histories = guard.get_latest_histories()};
+                          .histories = guard.get_latest_histories(),
+                          .registry = get_registry()};
   const auto durable_positions = logs_.get_durable_positions();
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     report.is_active.at(slot) = durable_positions.at(slot).has_value();
@@ -354,6 +364,8 @@ void StorageNode::dispatch(NodeId sender, T& message) {
 
 void StorageNode::dispatch(NodeId sender, DependencyReport& report) {
   if (has_conflict(report.histories)) return;
+  witnessed_logs_.merge(report.registry);
+  witnessed_logs_.mark_used_logs(report.dependencies);
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     if (LogReplica* const replica = logs_.find_replica(slot)) {
       replica->get_restart().record_dependencies(sender, report);
@@ -362,6 +374,19 @@ void StorageNode::dispatch(NodeId sender, DependencyReport& report) {
   if (report.requests_reply) {
     context_.send(sender, create_dependency_report(/*requests_reply=*/false));
   }
+}
+
+void StorageNode::dispatch(NodeId sender, RegistrationRequest& request) {
+  LogReplica* const replica = logs_.find_replica(kRegistrySlot);
+  if (replica == nullptr || !replica->get_restart().is_active() || logs_.get_wal().is_backlogged())
+    return;
+  DurableLog& log = replica->get_log();
+  EpochRegistry registry;
+  registry.register_epoch(request.slot, request.epoch);
+  log.merge_registry(registry);
+  log.run_when_durable([this, sender, reply = RegistrationReply{request, log.get_incarnations()}] {
+    context_.send(sender, reply);
+  });
 }
 
 void StorageNode::dispatch(NodeId sender, HealthRequest& request) {
@@ -401,6 +426,9 @@ void StorageNode::exchange_writer_time(NodeId writer, const SyncRequest& request
 
 void StorageNode::dispatch(NodeId sender, SyncRequest& request) {
   if (request.applied) logs_.record_applied(sender, *request.applied);
+  for (Slot slot = 0; request.applied && slot < kSlotCount; ++slot) {
+    if (request.applied->at(slot).index > 0) witnessed_logs_.register_epoch(slot, 0);
+  }
   const auto last_positions = logs_.get_durable_positions();
   for (const Slot slot : logs_.find_conflicts(request.received)) {
     // A replica that is not active may itself be the one with another history.
@@ -419,7 +447,8 @@ void StorageNode::dispatch(NodeId sender, SyncRequest& request) {
                                 !is_stalled(segments_->get_pages().get_write_start_time());
   SyncReply reply{.nonce = request.nonce,
                   .is_serving_pages = is_serving_pages,
-                  .last_positions = last_positions};
+                  .last_positions = last_positions,
+                  .registry = get_registry()};
   exchange_writer_time(sender, request, reply);
   context_.send(sender, reply);
 }

@@ -152,6 +152,8 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
   template <typename T>
   void dispatch(NodeId sender, T& message);
   void dispatch(NodeId sender, SyncRequest& request);
+  void dispatch(NodeId sender, RegistrationRequest& request);
+  [[nodiscard]] EpochRegistry get_registry() const;
   void dispatch(NodeId sender, DependencyReport& report);
   void dispatch(NodeId sender, HealthRequest& request);
   [[nodiscard]] DependencyReport create_dependency_report(bool requests_reply) const;
@@ -166,6 +168,8 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
   WriterClocks writer_clocks_;
   ClusterProgress progress_;
   LogLagTracker log_lags_;
+  // The logs of which peers without a quorum have reported entries.
+  EpochRegistry witnessed_logs_;
   LogStore logs_;
   PageDatabase database_;
   ReplicaQuarantine quarantine_;

@@ -58,10 +58,10 @@ Result<void> ClientFiber::synchronize() {
 
 Result<void> ClientFiber::wait_for_round(std::uint64_t round) {
   const MonitorScope lock = writer_.acquire_lock();
-  const LogSync& sync = writer_.get_sync();
+  LogSync& sync = writer_.get_sync();
   while (!sync.is_complete(round)) {
     TRY(wait_until_available());
-    TRY(wait_interruptibly(writer_.get_progress_waiters(),
+    TRY(wait_interruptibly(sync.get_waiters(round),
                            [&] { return sync.is_complete(round) || !writer_.is_available(); }));
   }
   return {};

@@ -27,7 +27,7 @@ std::uint64_t LogSync::request_round() {
 void LogSync::start_requested_round() {
   if (requested_round_ == prober_.get_next_round() &&
       prober_.get_outstanding_count() < kMaxOutstandingRoundCount) {
-    prober_.start_round();
+    prober_.start_round(LogProber::Scope::kRequiredLogs);
   }
 }
 
@@ -37,6 +37,7 @@ void LogSync::handle_membership_change() {
 }
 
 void LogSync::tick() {
+  std::ranges::for_each(waiters_, &WaitList::notify_all);
   if (!context_.is_heartbeat_tick()) return;
   prober_.start_round();
   lacks_segment_links_ = has_unlinked_segment();
@@ -76,6 +77,18 @@ bool LogSync::has_quorum() const {
          context_.get_tick_count() - *last_answer_tick_ <= kQuorumTimeoutTicks;
 }
 
+void LogSync::handle(NodeId sender, const SyncReply& reply) {
+  reply_ticks_.at(get_node_index(sender)) = context_.get_tick_count();
+  const std::optional<SyncTargets> targets = prober_.handle(sender, reply);
+  if (!targets) return;
+  const auto round = std::ranges::find(answered_rounds_, targets->round, &SyncTargets::round);
+  if (round == answered_rounds_.end() || round->positions == targets->positions) return;
+  PROBE("sync.lowered_targets");
+  std::ranges::transform(round->positions, targets->positions, round->positions.begin(),
+                         std::ranges::min);
+  complete_rounds();
+}
+
 void LogSync::handle_targets(const SyncTargets& targets) {
   last_answer_tick_ = context_.get_tick_count();
   if (answered_rounds_.size() == kMaxAnsweredRoundCount) answered_rounds_.pop_back();
@@ -103,6 +116,11 @@ void LogSync::complete_rounds() {
   if (completed_round_ == initial_round) return;
   lag_ = context_.get_time() - completed_start_time_;
   on_completion_();
+  const std::uint64_t round_count =
+      std::min<std::uint64_t>(completed_round_ - initial_round, waiters_.size());
+  for (std::uint64_t offset = 0; offset < round_count; ++offset) {
+    get_waiters(completed_round_ - offset).notify_all();
+  }
 }
 
 }  // namespace quorate

@@ -5,6 +5,7 @@
 #include "protocol/log_prober.h"
 #include "writer/batch_timer.h"
 #include "writer/log_applier.h"
+#include "writer/wait_list.h"
 
 namespace quorate {
 
@@ -24,6 +25,10 @@ class LogSync {
     return prober_.get_previous_process_time();
   }
   [[nodiscard]] bool is_complete(std::uint64_t round) const { return completed_round_ >= round; }
+  // Notified when round completes, and at each tick.
+  [[nodiscard]] WaitList& get_waiters(std::uint64_t round) {
+    return waiters_.at(round % waiters_.size());
+  }
 
   // Returns when the last completed round started, which bounds the writer's staleness.
   [[nodiscard]] MonotonicTime get_completed_start_time() const { return completed_start_time_; }
@@ -31,8 +36,8 @@ class LogSync {
   // Returns how long the last completed round took.
   [[nodiscard]] Duration get_lag() const { return lag_; }
 
-  // Returns whether four replicas of every log have answered recently, and no failed link of this
-  // writer takes away the quorum of a segment.
+  // Returns whether four replicas of every log in use have answered recently, and no failed link of
+  // this writer takes away the quorum of a segment.
   [[nodiscard]] bool has_quorum() const;
 
   // Returns the storage nodes that have replied within max_silent_ticks.
@@ -43,10 +48,7 @@ class LogSync {
 
   void handle_membership_change();
   void tick();
-  void handle(NodeId sender, const SyncReply& reply) {
-    reply_ticks_.at(get_node_index(sender)) = context_.get_tick_count();
-    prober_.handle(sender, reply);
-  }
+  void handle(NodeId sender, const SyncReply& reply);
 
  private:
   [[nodiscard]] bool has_unlinked_segment() const;
@@ -68,6 +70,8 @@ class LogSync {
   std::uint64_t completed_round_ = 0;
   MonotonicTime completed_start_time_;
   Duration lag_{};
+  // More lists than rounds overlap, so that a completion wakes only its own fibers.
+  std::array<WaitList, 32> waiters_;
 };
 
 }  // namespace quorate

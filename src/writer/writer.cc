@@ -108,6 +108,7 @@ void Writer::handle_message(NodeId sender, std::string_view encoded) {
                         [&](MemberStatus& status) { observer_.handle(sender, std::move(status)); },
                         [&](SnapshotHold& hold) { observer_.handle(sender, hold); },
                         [&](EpochReply& reply) { election_.handle(sender, reply); },
+                        [&](RegistrationReply& reply) { election_.handle(sender, reply); },
                         [&](FenceRequest& request) {
                           if (phase_ != Phase::kOpen) return;
                           context_.send(sender, FenceReply{request.replica, slot_, get_epoch(),

@@ -19,6 +19,7 @@ void ReplayedLog::apply(LogStateRecord record) {
   }
   state = std::move(record);
   epochs.clear();
+  if (state.slot == kRegistrySlot) registry.merge(make_unknown_registry());
 }
 
 void ReplayedLog::apply(const EpochStartsRecord& record) {
@@ -66,7 +67,8 @@ DurableLog::DurableLog(Slot slot, WriteAheadLog& wal, ReplayedLog replayed)
       assignment_version_(replayed.state.assignment_version),
       is_empty_(replayed.state.is_empty),
       promised_epoch_(replayed.state.promised_epoch),
-      incarnations_(replayed.state.incarnations) {
+      incarnations_(replayed.state.incarnations),
+      registry_(replayed.registry) {
   log_.skip_through(replayed.state.base, {.epochs = std::move(replayed.epochs)});
   if (!replayed.drop_disconnected_entries()) {
     PROBE("log.found_damaged_wal");
@@ -97,6 +99,13 @@ void DurableLog::learn_incarnations(const Incarnations& incarnations) {
   const Incarnations previous = incarnations_;
   merge_incarnations(incarnations_, incarnations);
   if (incarnations_ != previous) write_state();
+}
+
+void DurableLog::merge_registry(const EpochRegistry& registry) {
+  if (slot_ != kRegistrySlot) return;
+  const EpochRegistry previous = registry_;
+  registry_.merge(registry);
+  if (registry_ != previous) write_state();
 }
 
 void DurableLog::mark_non_empty() {
@@ -137,6 +146,7 @@ void DurableLog::erase_discarded_entries(const ForcedRestart& restart) {
 void DurableLog::write_state() {
   wal_.append(WalRecord(make_state_record()));
   wal_.append(WalRecord(EpochRangesRecord{slot_, log_.get_history().epochs}));
+  if (slot_ == kRegistrySlot) wal_.append(WalRecord(EpochRegistryRecord{.registry = registry_}));
 }
 
 LogIndex DurableLog::rewrite_entries(LogIndex after_index, std::size_t byte_limit) {
@@ -159,7 +169,8 @@ LogStateRecord DurableLog::make_state_record() const {
 }
 
 ReplayedLog DurableLog::copy_records() const {
-  ReplayedLog copy{.state = make_state_record(), .epochs = log_.get_history().epochs};
+  ReplayedLog copy{
+      .state = make_state_record(), .epochs = log_.get_history().epochs, .registry = registry_};
   LogPosition previous = log_.get_base().position;
   for (LogEntry& entry : log_.read_entries(previous.index, std::numeric_limits<std::size_t>::max(),
                                            /*includes_unchosen=*/true)) {

@@ -41,6 +41,12 @@ struct EpochRangesRecord {
   std::vector<EpochRange> epochs;
 };
 
+// Follows each LogStateRecord of log kRegistrySlot, except those of earlier releases.
+struct EpochRegistryRecord {
+  Slot slot = kRegistrySlot;
+  EpochRegistry registry;
+};
+
 // What releases before protocol 3 wrote instead: the first known position of each epoch.
 struct EpochStartsRecord {
   Slot slot = 0;
@@ -48,8 +54,9 @@ struct EpochStartsRecord {
 };
 
 // The order of the alternatives is part of the storage format.
-using WalRecord = std::variant<LogStateRecord, LogEntryRecord, Membership, ForcedRestartList,
-                               EpochStartsRecord, EpochRangesRecord, RewrittenEntryRecord>;
+using WalRecord =
+    std::variant<LogStateRecord, LogEntryRecord, Membership, ForcedRestartList, EpochStartsRecord,
+                 EpochRangesRecord, RewrittenEntryRecord, EpochRegistryRecord>;
 
 // What the WAL holds of one log.
 struct ReplayedLog {
@@ -58,6 +65,7 @@ struct ReplayedLog {
   void apply(RewrittenEntryRecord record);
   void apply(const EpochStartsRecord& record);
   void apply(EpochRangesRecord record) { epochs = std::move(record.epochs); }
+  void apply(const EpochRegistryRecord& record) { registry = record.registry; }
   // Records of this log may be absent at this point of the WAL.
   void record_gap() {
     may_lack_state = may_lack_last_entry = true;
@@ -73,6 +81,7 @@ struct ReplayedLog {
 
   LogStateRecord state;
   std::vector<EpochRange> epochs;
+  EpochRegistry registry;
   std::map<LogIndex, LogEntryRecord> entries;
   // No record after the last gap has made it irrelevant. The absence of an entry record would bring
   // back the entry that it replaced.
@@ -100,12 +109,15 @@ class DurableLog {
   [[nodiscard]] bool is_empty() const { return is_empty_; }
   [[nodiscard]] Epoch get_promised_epoch() const { return promised_epoch_; }
   [[nodiscard]] const Incarnations& get_incarnations() const { return incarnations_; }
+  // Empty, unless this is log kRegistrySlot.
+  [[nodiscard]] const EpochRegistry& get_registry() const { return registry_; }
   [[nodiscard]] LogStatus get_status() const;
   // Returns what a replay of the WAL would yield after write_state.
   [[nodiscard]] ReplayedLog copy_records() const;
 
   void raise_promise(Epoch epoch);
   void learn_incarnations(const Incarnations& incarnations);
+  void merge_registry(const EpochRegistry& registry);
   void mark_non_empty();
 
   // See CommitLog. append also raises the promise to the epoch of entry.
@@ -134,6 +146,7 @@ class DurableLog {
   bool is_empty_;
   Epoch promised_epoch_;
   Incarnations incarnations_;
+  EpochRegistry registry_;
   CommitLog log_;
 };
 

@@ -65,6 +65,7 @@ void LogHandover::handle(const HandoverReply& reply) {
     confirmations_.clear();
     record_incarnations(reply.status.incarnations);
     log_.learn_incarnations(reply.status.incarnations);
+    log_.merge_registry(reply.registry);
     log_.raise_promise(reply.status.promised_epoch);
   }
   check_copy();

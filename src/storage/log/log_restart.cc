@@ -95,6 +95,7 @@ void LogRestart::handle_forced_restart() {
     return Incarnation{assignment.version, restart_count * kStartCountsPerForcedRestart};
   });
   log_.learn_incarnations(incarnations);
+  log_.merge_registry(make_unknown_registry());
   applied_entry_ = {};
   dependencies_ = DependencyTracker(slot_);
   excluded_nodes_.reset();
@@ -127,7 +128,8 @@ void LogRestart::send_reply(NodeId requester, Nonce nonce) {
                      .disk_state = get_disk_state(),
                      .checkpointed = checkpointed_.value_or(LogPosition()),
                      .status = log_.get_status(),
-                     .histories = context_.get_history_guard().get_latest_histories()};
+                     .histories = context_.get_history_guard().get_latest_histories(),
+                     .registry = log_.get_registry()};
   const HandoverReply* const predecessor = handover_.find_copied_state();
   if (predecessor != nullptr && !has_taken_over()) {
     PROBE("handover.answered_for_predecessor");
@@ -148,6 +150,7 @@ void LogRestart::handle(std::size_t sender_index, const RestartReply& reply) {
   handover_.record_incarnations(reply.status.incarnations);
   log_.learn_incarnations(reply.status.incarnations);
   log_.raise_promise(reply.status.promised_epoch);
+  log_.merge_registry(reply.registry);
   merge_target_ = std::max(merge_target_, reply.status.last);
   copier_.record_peer_position(sender_index, reply.status.last);
   record_applied(context_.get_placement().get_log_replicas(slot_).at(sender_index),

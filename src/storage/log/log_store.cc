@@ -199,6 +199,15 @@ std::array<std::optional<LogPosition>, kSlotCount> LogStore::get_durable_positio
   return positions;
 }
 
+EpochRegistry LogStore::get_registry() const {
+  EpochRegistry registry;
+  for (const auto& [slot, log] : logs_) {
+    if (slot == kRegistrySlot) registry.merge(log->get_registry());
+    if (log->get_entries().get_last().index > 0) registry.register_epoch(slot, 0);
+  }
+  return registry;
+}
+
 RestartObstacles LogStore::get_restart_obstacles() const {
   RestartObstacles obstacles;
   const HistoryGuard& guard = context_.get_history_guard();

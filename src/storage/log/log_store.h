@@ -65,6 +65,8 @@ class LogStore {
   // Includes the retired logs, and entries that are not durable yet.
   [[nodiscard]] LogPositions get_last_positions() const;
   [[nodiscard]] RestartObstacles get_restart_obstacles() const;
+  // Also marks this node's logs that have entries.
+  [[nodiscard]] EpochRegistry get_registry() const;
   // available determines LogSummary::last_closed_header.
   [[nodiscard]] std::vector<LogSummary> get_summaries(const Snapshot& available) const;
   [[nodiscard]] LogHistories get_histories(std::size_t chosen_epoch_count) const;

@@ -26,7 +26,8 @@ void RetiredLog::handle(NodeId sender, const HandoverRequest& request) {
                              .sender = context_.get_process(),
                              .is_active = was_active_ && first_successor_ == request.sender,
                              .is_empty = log_.is_empty(),
-                             .status = log_.get_status()}] { context_.send(sender, reply); });
+                             .status = log_.get_status(),
+                             .registry = log_.get_registry()}] { context_.send(sender, reply); });
 }
 
 }  // namespace quorate
