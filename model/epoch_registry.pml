@@ -1,6 +1,6 @@
 /* The skipping of logs by sync_logs (L6, S10). Six replicas store the registered epoch of one slot,
  * whose own log is abstract, and restart from empty disks (R1 to R3). One writer opens the slot in
- * up to three epochs, and one reader runs a round. The reader's round also stands for the one after
+ * successive epochs, and one reader runs a round. The reader's round also stands for the one after
  * a schema change (C2), which the writer's opening round must follow if the log was skipped. */
 
 #include "include/common.pml"
@@ -64,7 +64,7 @@ active [REPLICA_COUNT] proctype ReplicaProcess() {
        SORT_REPLICAS(replica, 0)
      }
   :: d_step {
-       restart_count < RESTART_LIMIT && COUNT(is_restarting) == 0 ->
+       restart_count < RESTART_LIMIT && reader_phase != SKIPPED && COUNT(is_restarting) == 0 ->
        self.is_restarting = true;
        self.registered_epoch = 0;
        self.known_restarts = BIT(restart_count);
@@ -114,8 +114,8 @@ inline choose_marker(phase) {
 
 active proctype WriterProcess() {
   do
-  :: d_step { EPOCH_OF(last_position) < 3 -> choose_marker(REGISTERING) }
-  :: d_step { writer_phase != CLOSED && EPOCH_OF(last_position) < 3 -> choose_marker(CLOSED) }
+  :: d_step { EPOCH_OF(last_position) < EPOCH_LIMIT -> choose_marker(REGISTERING) }
+  :: d_step { writer_phase != CLOSED && EPOCH_OF(last_position) < EPOCH_LIMIT -> choose_marker(CLOSED) }
   :: d_step {  /* L6 */
        writer_phase == REGISTERING &&
        (COUNT(has_answered_writer) >= QUORUM - 2 * REMOVED(L6_QUORUM) || REMOVED(L6)) ->
@@ -148,6 +148,10 @@ active proctype ReaderProcess() {
        reader_phase == RUNNING && COUNT(has_answered_reader) >= QUORUM - 2 * REMOVED(S10_QUORUM) &&
        (reader_epoch == 0 || EPOCH_OF(known_target) + REMOVED(S10_EPOCH) > reader_epoch) ->
        reader_phase = SKIPPED;
+       for (replica_index : 0 .. REPLICA_COUNT - 1) {
+         replica[replica_index].has_answered_reader = false
+       }
+       SORT_REPLICAS(replica, 0);
        COVER(skipped_unused_log, reader_epoch == 0);
        COVER(skipped_closed_log, expected_position > 0);
        REQUIRE(round_covers_commits, known_target >= expected_position)
