@@ -29,11 +29,16 @@ EngineOptions get_engine_options(const NodeEnvironment& environment) {
 
 pgwire::ServerOptions get_server_options(const ClusterConfig& config,
                                          const SocketAddress& address) {
-  return {.user = config.sql_user,
-          .password = config.sql_password,
-          .database_name = config.sql_database,
-          .cluster_secret = config.secret,
-          .requires_tls = !config.allows_plaintext && !is_loopback(address.host)};
+  pgwire::ServerOptions options{
+      .user = config.sql_user,
+      .password = config.sql_password,
+      .database_name = config.sql_database,
+      .cluster_secret = config.secret,
+      .requires_tls = !config.allows_plaintext && !is_loopback(address.host)};
+  if (config.writer_queue_timeout_ms) {
+    options.queue_timeout = std::chrono::milliseconds(*config.writer_queue_timeout_ms);
+  }
+  return options;
 }
 
 std::size_t get_work_memory_bytes(const ClusterConfig& config) {

@@ -1,6 +1,7 @@
 #include "pgwire/command_loop.h"
 
 #include <string>
+#include <tuple>
 #include <utility>
 
 #include "pgwire/error_response.h"
@@ -26,7 +27,10 @@ Result<ConnectionState> CommandLoop::run() {
   while (true) {
     const Message message = TRY(wait_for_message());
     if (message.type == FrontendType::kTerminate) return ConnectionState::kEnded;
+    session_.set_overloaded(reader_.take_queue_delay() > admission_.queue_timeout);
     TRY(serve_message(message));
+    // The input that message has read, as for a COPY, says nothing about the next one.
+    std::ignore = reader_.take_queue_delay();
     reader_.release_memory();
     // Only a read can time out.
     if (!reader_.has_pending_input() && !get_idle_timeout()) return ConnectionState::kIdle;
@@ -123,6 +127,8 @@ Result<void> CommandLoop::report_outcome(const Result<void>& outcome) {
     if (outcome.error()->code == ErrorCode::kOutcomeUnknown) return outcome;
     return Failure(*reader_.get_failure());
   }
+  if (outcome.error()->code == ErrorCode::kUnavailable && admission_.has_long_outage)
+    return outcome;
   add_report(writer_, Severity::kError, outcome.error());
   return {};
 }

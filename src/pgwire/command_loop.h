@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <string_view>
 
 #include "base/result.h"
@@ -12,6 +13,14 @@ namespace quorate::pgwire {
 
 enum class ConnectionState : std::uint8_t { kIdle, kEnded };
 
+// When the connections of a server refuse work.
+struct AdmissionPolicy {
+  // See ServerOptions.
+  Duration queue_timeout{};
+  // While it is set, kUnavailable ends the connection, because a pooler would keep using it.
+  std::atomic<bool> has_long_outage = false;
+};
+
 // The simple and extended query protocols of one authenticated connection.
 //
 // PostgreSQL executes each extended query message on arrival. This class collects them up to the
@@ -19,8 +28,12 @@ enum class ConnectionState : std::uint8_t { kIdle, kEnded };
 class CommandLoop {
  public:
   CommandLoop(MessageReader& reader, MessageWriter& writer, CopyTransfer& copy_transfer,
-              Session& session)
-      : reader_(reader), writer_(writer), copy_transfer_(copy_transfer), session_(session) {}
+              Session& session, const AdmissionPolicy& admission)
+      : reader_(reader),
+        writer_(writer),
+        copy_transfer_(copy_transfer),
+        session_(session),
+        admission_(admission) {}
 
   // Also completes the startup.
   Result<void> send_ready_for_query();
@@ -53,6 +66,7 @@ class CommandLoop {
   MessageWriter& writer_;
   CopyTransfer& copy_transfer_;
   Session& session_;
+  const AdmissionPolicy& admission_;
   // After a failed request, the protocol discards every message up to the next Sync.
   bool is_skipping_to_sync_ = false;
 };

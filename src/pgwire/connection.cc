@@ -108,7 +108,8 @@ Result<ConnectionState> Connection::serve_startup() {
   }
   writer_.end_withholding();
   TRY(std::move(started));
-  CommandLoop& commands = commands_.emplace(reader_, writer_, copy_transfer_, *session_);
+  CommandLoop& commands =
+      commands_.emplace(reader_, writer_, copy_transfer_, *session_, environment_.admission);
   TRY(commands.send_ready_for_query());
   return commands.run();
 }

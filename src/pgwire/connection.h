@@ -23,6 +23,7 @@ struct ConnectionEnvironment {
   Duration startup_timeout;
   Authenticator authenticator;
   ConnectionRegistry& registry;
+  const AdmissionPolicy& admission;
 };
 
 // One client connection, from accept to close. It is in the registry for its whole lifetime.

@@ -65,6 +65,8 @@ class MessageReader {
 
   [[nodiscard]] bool has_pending_input() const { return begin_ != end_; }
 
+  [[nodiscard]] Duration take_queue_delay() { return stream_.take_queue_delay(); }
+
   // Makes later reads fail with error.
   Failure fail(Error error);
   [[nodiscard]] const std::optional<Error>& get_failure() const { return failure_; }

@@ -20,6 +20,8 @@ namespace {
 // Address space for the deepest statement that the parser accepts.
 constexpr std::size_t kFiberStackBytes = 8 * kMebibyte;
 constexpr Duration kAvailabilityPollInterval = std::chrono::milliseconds(20);
+// Longer than a restart of the storage nodes, after which the connections are usable again.
+constexpr Duration kLongOutageDuration = std::chrono::seconds(10);
 constexpr Duration kRolePollInterval = std::chrono::seconds(1);
 // Sockets accepted beyond max_connections, for cancel requests and clients that are still to be
 // refused with an error message.
@@ -27,7 +29,8 @@ constexpr std::size_t kSpareConnectionCount = 5'000;
 
 // What the server keeps for each thread that serves connections.
 struct ConnectionThread {
-  ConnectionThread(Database& database, ConnectionRegistry& registry, const ServerOptions& options)
+  ConnectionThread(Database& database, ConnectionRegistry& registry,
+                   const AdmissionPolicy& admission, const ServerOptions& options)
       : environment{.loop = &database.get_loop(),
                     .database = &database,
                     .database_name = options.database_name,
@@ -35,7 +38,8 @@ struct ConnectionThread {
                     .startup_timeout = options.startup_timeout,
                     .authenticator = Authenticator(database, options.user, options.password,
                                                    options.cluster_secret),
-                    .registry = registry},
+                    .registry = registry,
+                    .admission = admission},
         fibers(database.get_loop(), kFiberStackBytes) {}
 
   [[nodiscard]] std::size_t get_connection_count() const { return connection_count; }
@@ -79,9 +83,11 @@ class Server::State {
         transaction_manager_(transaction_manager),
         max_socket_count_(options.max_connections + kSpareConnectionCount),
         loop_(loop),
-        registry_(options.max_connections) {
+        registry_(options.max_connections),
+        admission_{.queue_timeout = options.queue_timeout},
+        last_available_time_(loop.get_time()) {
     for (Database* const database : databases) {
-      threads_.emplace_back(*database, registry_, options);
+      threads_.emplace_back(*database, registry_, admission_, options);
     }
   }
 
@@ -110,7 +116,10 @@ class Server::State {
  private:
   void poll_availability() {
     if (is_shutting_down_) return;
-    if (!transaction_manager_.is_available()) {
+    const bool is_available = transaction_manager_.is_available();
+    if (is_available) last_available_time_ = loop_.get_time();
+    admission_.has_long_outage = loop_.get_time() - last_available_time_ > kLongOutageDuration;
+    if (!is_available) {
       close_listener();
     } else if (!is_listening_) {
       const Result<void> opened = open_listener();
@@ -185,6 +194,8 @@ class Server::State {
   std::atomic<bool> is_shutting_down_ = false;
   EventLoop& loop_;
   ConnectionRegistry registry_;
+  AdmissionPolicy admission_;
+  MonotonicTime last_available_time_;
   std::deque<ConnectionThread> threads_;
 };
 

@@ -31,6 +31,8 @@ struct ServerOptions {
   std::size_t max_connections = 10'000;
   // A connection that has not authenticated within this time is closed.
   Duration startup_timeout = std::chrono::seconds(60);
+  // A request that has waited longer behind those of other clients starts no transaction.
+  Duration queue_timeout = std::chrono::seconds(2);
 };
 
 // Serves the PostgreSQL protocol 3.0 with one fiber per connection. Not thread-safe. Like every

@@ -11,7 +11,9 @@ namespace quorate {
 namespace {
 
 constexpr std::size_t kFieldBytes = 4;
-constexpr std::size_t kMinReadBufferBytes = 1024 * 1024;
+constexpr std::size_t kMinReadBufferBytes = 16 * 1024;
+// A buffer that a read has filled doubles up to this size, so only a busy peer has a large one.
+constexpr std::size_t kBulkReadBufferBytes = 1024 * 1024;
 // A buffer that has grown beyond this size is released after use.
 constexpr std::size_t kMaxRetainedBytes = 4 * 1024 * 1024;
 
@@ -72,9 +74,12 @@ Result<void> FramedStream::write_frame(std::string_view payload) {
 
 Result<void> FramedStream::fill_buffer(std::size_t byte_count, std::optional<Duration> timeout) {
   if (end_ - begin_ >= byte_count) return {};
+  const bool should_grow = end_ == capacity_ && capacity_ < kBulkReadBufferBytes;
   end_ -= begin_;
-  if (byte_count > capacity_ || (capacity_ > kMaxRetainedBytes && byte_count < capacity_)) {
-    capacity_ = std::max(byte_count, kMinReadBufferBytes);
+  if (should_grow || byte_count > capacity_ ||
+      (capacity_ > kMaxRetainedBytes && byte_count < capacity_)) {
+    capacity_ =
+        std::max(byte_count, std::clamp(2 * capacity_, kMinReadBufferBytes, kBulkReadBufferBytes));
     auto buffer = std::make_unique_for_overwrite<char[]>(capacity_);
     std::copy_n(buffer_.get() + begin_, end_, buffer.get());
     buffer_ = std::move(buffer);

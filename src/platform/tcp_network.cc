@@ -19,6 +19,10 @@ constexpr Duration kMinReconnectDelay = std::chrono::milliseconds(2);
 constexpr Duration kMaxReconnectDelay = std::chrono::milliseconds(50);
 // Exceeds kMaxReconnectDelay, so that both nodes of a pair rarely connect at the same time.
 constexpr Duration kFallbackConnectDelay = std::chrono::milliseconds(150);
+// Each failed attempt lengthens the delay by this, up to kMaxBackoff. A peer that starts does not
+// depend on it, because it makes attempts of its own.
+constexpr Duration kBackoffStep = std::chrono::milliseconds(1);
+constexpr Duration kMaxBackoff = std::chrono::milliseconds(500);
 constexpr Duration kConfirmationTimeout = std::chrono::seconds(5);
 constexpr Duration kRejectionLogInterval = std::chrono::seconds(10);
 constexpr Duration kControlIdleTimeout = std::chrono::minutes(1);
@@ -107,8 +111,11 @@ void TcpNetwork::send_to_self(std::string_view message) {
 void TcpNetwork::maintain_connection(Peer& peer) {
   const bool is_fallback = peer.id < credentials_.local_id;
   std::string logged_cause;
+  Duration backoff{};
   for (Duration delay{};; delay = std::clamp(2 * delay, kMinReconnectDelay, kMaxReconnectDelay)) {
-    sleep_fiber(is_fallback ? kFallbackConnectDelay : delay);
+    sleep_fiber((is_fallback ? kFallbackConnectDelay : delay) + backoff);
+    backoff =
+        peer.link.is_connected() ? Duration::zero() : std::min(backoff + kBackoffStep, kMaxBackoff);
     if (!peer.address) break;
     if (peer.link.is_connected()) continue;
     if (is_fallback && loop_.get_time() < peer.disconnect_time + kFallbackConnectDelay) continue;
@@ -120,7 +127,7 @@ void TcpNetwork::maintain_connection(Peer& peer) {
         [&](NodeConnection& connected) { return serve_peer(peer, std::move(connected)); });
     if (result) {
       logged_cause.clear();
-      delay = {};
+      delay = backoff = {};
     } else if (result.error()->message != logged_cause) {
       logged_cause = result.error()->message;
       spdlog::info("cannot connect to {} at {}: {}", peer.name, format_socket_address(address),

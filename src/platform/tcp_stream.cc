@@ -39,6 +39,8 @@ struct ReadWaiter {
   Task task;
   // A client's read has passed the loop's request queue.
   bool is_admitted = false;
+  // When the pending read has joined a backlog of that queue.
+  std::optional<MonotonicTime> enqueue_time;
   // The earliest pending timer. Tasks cannot be cancelled, so a timer serves all later deadlines.
   MonotonicTime timer_deadline = MonotonicTime::max();
 };
@@ -115,6 +117,11 @@ class TcpStream final : public Stream, private SocketObserver {
   void set_hang_up_handler(Task&& handler) override {
     hang_up_handler_ = std::move(handler);
     if (has_hung_up_) hang_up_handler_();
+  }
+
+  [[nodiscard]] Duration take_queue_delay() override {
+    const std::optional<MonotonicTime> enqueue_time = std::exchange(read_waiter_->enqueue_time, {});
+    return enqueue_time ? loop_.get_time() - *enqueue_time : Duration::zero();
   }
 
   [[nodiscard]] bool supports_tls() const override { return tls_context_ != nullptr; }
@@ -197,6 +204,9 @@ class TcpStream final : public Stream, private SocketObserver {
 
   // Input from clients waits behind all other work.
   void admit_reader() {
+    // Without a backlog, a delay is a stall of the process, which refusals would not shorten.
+    read_waiter_->enqueue_time =
+        is_client_ && loop_.is_saturated() ? std::optional(loop_.get_time()) : std::nullopt;
     Task admit = [reader = read_waiter_] {
       reader->is_admitted = true;
       reader->wake_reader();

@@ -47,6 +47,10 @@ class Stream {
   // no read is pending. handler must not suspend.
   virtual void set_hang_up_handler(Task&& /*handler*/) {}
 
+  // Returns how long the latest input has waited behind the requests of other clients. Call it
+  // right after the read; further calls return zero.
+  [[nodiscard]] virtual Duration take_queue_delay() { return {}; }
+
   [[nodiscard]] virtual bool supports_tls() const { return false; }
 
   // Performs the TLS handshake, after which all data is encrypted. Requires supports_tls().

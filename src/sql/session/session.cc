@@ -73,6 +73,10 @@ Result<void> Session::execute_batch(std::span<const Request> requests, BatchEnd 
   return {};
 }
 
+void Session::set_overloaded(bool is_overloaded) {
+  state_->transactions.set_overloaded(is_overloaded);
+}
+
 void Session::fail_transaction() {
   state_->has_open_pipeline = false;
   state_->transactions.fail(/*has_lost=*/false);

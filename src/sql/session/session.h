@@ -54,6 +54,10 @@ class Session {
   // Sync with no pending request is an empty batch.
   Result<void> execute_batch(std::span<const Request> requests, BatchEnd end);
 
+  // While is_overloaded, the first query of a transaction fails with kUnavailable. BEGIN succeeds,
+  // so that the statements after it cannot commit one by one.
+  void set_overloaded(bool is_overloaded);
+
   // Aborts the transaction as a failed statement would, for a failure outside the session.
   void fail_transaction();
   // Call when the client has disconnected. Unlike the destructor, it can suspend.

@@ -92,7 +92,20 @@ Result<void> TransactionController::acquire_snapshot() {
   return has_snapshot() ? load_snapshot_catalog() : take_snapshot(/*is_strong=*/false);
 }
 
+Result<void> TransactionController::check_admission() const {
+  // Others may be waiting for the holder of a lock.
+  if (!is_overloaded_ || (context_.find_locks() != nullptr && !context_.find_locks()->is_unused()))
+    return {};
+  Failure failure = make_error(
+      ErrorCode::kUnavailable,
+      "this writer is overloaded: the request was queued for longer than writer_queue_timeout_ms");
+  failure.value()->hint =
+      "The transaction has not started. Retry after a delay, or on another writer.";
+  return failure;
+}
+
 Result<void> TransactionController::take_snapshot(bool is_strong) {
+  if (!state_.execution.snapshot_catalog) TRY(check_admission());
   TRY(context_.settings.check_interactive_modes());
   if (SessionLocks* locks = context_.find_locks();
       locks != nullptr && !state_.is_single_query && !state_.execution.snapshot_catalog) {
@@ -315,6 +328,7 @@ Result<void> TransactionController::run_one_shot(absl::FunctionRef<Result<void>(
   undo_log_.begin_one_shot();
   const auto execute_body = [&](Transaction& transaction) -> Result<void> {
     undo_log_.reset_execution(kind);
+    if (kind != ExecutionKind::kReplay) TRY(check_admission());
     if (state_.id && !context_.shared.outcomes.is_current(*state_.id)) state_.id.reset();
     const absl::Cleanup detach = [&] { detach_transaction(); };
     TRY(attach_transaction(transaction));

@@ -95,7 +95,11 @@ class TransactionController {
   // Reacts to a failed statement: leaves a block in the failed state, or rolls back.
   void fail(bool has_lost);
 
+  // See Session.
+  void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
+
  private:
+  [[nodiscard]] Result<void> check_admission() const;
   [[nodiscard]] TransactionOptions get_options() const;
   // Returns whether no earlier or enclosing statement will read again.
   [[nodiscard]] bool may_move_snapshot() const;
@@ -132,6 +136,7 @@ class TransactionController {
   RetryDetector retry_detector_;
   // What AND CHAIN has passed on to the current transaction.
   ast::BeginTransaction inherited_modes_;
+  bool is_overloaded_ = false;
 };
 
 }  // namespace quorate

@@ -40,10 +40,11 @@ TEST_F(UnusedLogTest, FullRestartDoesNotWaitForItsReplicas) {
 
 TEST_F(UnusedLogTest, ItsReplicasGetOnlyPeriodicRounds) {
   std::int64_t request_count = 0;
-  const RuleId counter = add_rule<SyncRequest>({kWriterA}, get_replicas(1, 0, 1), [&](const Envelope&) {
-    ++request_count;
-    return true;
-  });
+  const RuleId counter =
+      add_rule<SyncRequest>({kWriterA}, get_replicas(1, 0, 1), [&](const Envelope&) {
+        ++request_count;
+        return true;
+      });
   const Time start_time = get_time();
   for (int read_count = 0; read_count < 100; ++read_count) {
     EXPECT_EQ(read_number(kWriterA, kX), 0);

@@ -1,6 +1,6 @@
-"""pgbouncer keeps its connections to a partitioned writer, because 57P03 does not close them.
+"""pgbouncer kept its connections to a partitioned writer, because 57P03 did not close them.
 
-A client that reconnects after each failure gets 57P03 until pgbouncer's server_lifetime ends, by
+A client that reconnects after each failure got 57P03 until pgbouncer's server_lifetime ended, by
 default after an hour. Needs pgbouncer on PATH. --control sets server_lifetime to 5 s.
 
 Depends on timing.
