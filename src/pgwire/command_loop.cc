@@ -127,8 +127,12 @@ Result<void> CommandLoop::report_outcome(const Result<void>& outcome) {
     if (outcome.error()->code == ErrorCode::kOutcomeUnknown) return outcome;
     return Failure(*reader_.get_failure());
   }
-  if (outcome.error()->code == ErrorCode::kUnavailable && admission_.has_long_outage)
+  // A pooler would keep using this writer for as long as the connection is open.
+  const Duration timeout = session_.get_outage_timeout();
+  if (outcome.error()->code == ErrorCode::kUnavailable && timeout != Duration::zero() &&
+      admission_.outage_duration.load() > timeout) {
     return outcome;
+  }
   add_report(writer_, Severity::kError, outcome.error());
   return {};
 }

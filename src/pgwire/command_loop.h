@@ -17,8 +17,8 @@ enum class ConnectionState : std::uint8_t { kIdle, kEnded };
 struct AdmissionPolicy {
   // See ServerOptions.
   Duration queue_timeout{};
-  // While it is set, kUnavailable ends the connection, because a pooler would keep using it.
-  std::atomic<bool> has_long_outage = false;
+  // For how long the writer has been unavailable.
+  std::atomic<Duration> outage_duration = Duration::zero();
 };
 
 // The simple and extended query protocols of one authenticated connection.

@@ -20,8 +20,6 @@ namespace {
 // Address space for the deepest statement that the parser accepts.
 constexpr std::size_t kFiberStackBytes = 8 * kMebibyte;
 constexpr Duration kAvailabilityPollInterval = std::chrono::milliseconds(20);
-// Longer than a restart of the storage nodes, after which the connections are usable again.
-constexpr Duration kLongOutageDuration = std::chrono::seconds(10);
 constexpr Duration kRolePollInterval = std::chrono::seconds(1);
 // Sockets accepted beyond max_connections, for cancel requests and clients that are still to be
 // refused with an error message.
@@ -118,7 +116,7 @@ class Server::State {
     if (is_shutting_down_) return;
     const bool is_available = transaction_manager_.is_available();
     if (is_available) last_available_time_ = loop_.get_time();
-    admission_.has_long_outage = loop_.get_time() - last_available_time_ > kLongOutageDuration;
+    admission_.outage_duration = loop_.get_time() - last_available_time_;
     if (!is_available) {
       close_listener();
     } else if (!is_listening_) {

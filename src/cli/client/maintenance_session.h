@@ -21,7 +21,7 @@ inline Result<void> apply_maintenance_settings(client::Connection& connection) {
       "SET default_transaction_read_only = off; SET IntervalStyle = postgres;"
       "SET search_path = public;"
       "SET idle_in_transaction_session_timeout = 0; SET idle_session_timeout = 0"));
-  return {};
+  return client::disable_outage_timeout(connection);
 }
 
 inline Result<client::Connection> open_maintenance_session(const std::string& dsn) {

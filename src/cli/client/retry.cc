@@ -73,7 +73,17 @@ Result<Connection> retry_refused_connection(
 }
 
 Result<Connection> open_with_retries(const std::string& dsn, Clock::duration timeout) {
-  return retry_refused_connection([&] { return Connection::open(dsn, timeout); });
+  Connection connection =
+      TRY(retry_refused_connection([&] { return Connection::open(dsn, timeout); }));
+  TRY(disable_outage_timeout(connection));
+  return connection;
+}
+
+Result<void> disable_outage_timeout(Connection& connection) {
+  Result<Rows> result = execute_with_retries(connection, "SET quorate.outage_timeout = 0");
+  // Earlier releases have no such timeout.
+  if (result || result.error()->code == ErrorCode::kUndefinedObject) return {};
+  return Failure(std::move(result.error()));
 }
 
 Result<void> commit_exactly_once(Connection& connection, Attempt attempt) {

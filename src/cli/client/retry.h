@@ -22,6 +22,9 @@ Result<Connection> retry_refused_connection(
     absl::FunctionRef<Result<Connection>()> open_connection);
 Result<Connection> open_with_retries(const std::string& dsn, Clock::duration timeout);
 
+// Keeps connection open through an outage of its writer, so that retries can use it.
+Result<void> disable_outage_timeout(Connection& connection);
+
 // Runs attempt in a transaction block, with retry_transient_errors. After 08007, it repeats the
 // transaction only if pg_xact_status reports an abort. Fails with 08007 if that does not answer.
 Result<void> commit_exactly_once(Connection& connection, Attempt attempt);

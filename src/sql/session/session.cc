@@ -73,6 +73,10 @@ Result<void> Session::execute_batch(std::span<const Request> requests, BatchEnd 
   return {};
 }
 
+Duration Session::get_outage_timeout() const {
+  return state_->context.settings.get_values().outage_timeout;
+}
+
 void Session::set_overloaded(bool is_overloaded) {
   state_->transactions.set_overloaded(is_overloaded);
 }

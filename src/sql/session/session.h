@@ -54,6 +54,9 @@ class Session {
   // Sync with no pending request is an empty batch.
   Result<void> execute_batch(std::span<const Request> requests, BatchEnd end);
 
+  // Returns quorate.outage_timeout, which is zero if it is disabled.
+  [[nodiscard]] Duration get_outage_timeout() const;
+
   // While is_overloaded, the first query of a transaction fails with kUnavailable. BEGIN succeeds,
   // so that the statements after it cannot commit one by one.
   void set_overloaded(bool is_overloaded);

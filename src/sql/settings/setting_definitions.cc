@@ -321,6 +321,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"password_encryption", kScram, accept_only<kScram>},
     {"quorate.max_retries", "100", store_integer<&Values::max_retries, 0, kMaxInteger>},
     {"quorate.on_conflict", "error", store_conflict_policy},
+    {"quorate.outage_timeout", "10s", store_timeout<&Values::outage_timeout>},
     {"quorate.read_consistency", "session", store_read_consistency},
     {"role", kNoRole, accept_only<kNoRole>},
     {"row_security", "on", accept_boolean},

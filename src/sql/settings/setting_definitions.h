@@ -38,6 +38,7 @@ struct SettingValues {
   Duration idle_in_transaction_timeout{};
   Duration idle_session_timeout{};
   Duration deadlock_timeout{};
+  Duration outage_timeout{};
   Duration min_logged_duration = Duration::max();
   std::size_t work_memory_bytes = 0;
   std::size_t maintenance_memory_bytes = 0;

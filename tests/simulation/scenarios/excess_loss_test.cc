@@ -146,7 +146,7 @@ TEST_F(StaggeredCopiesTest, ReplicasOfAnEarlierEpochHeedTheDependency) {
 TEST_F(StaggeredCopiesTest, ThreeActiveReplicasReportForTheirLog) {
   const Placement& placement = get_cluster().get_placement();
   DependencyTracker tracker(0);
-  DependencyReport report;
+  DependencyReport report{.registry = make_unknown_registry()};
   for (const NodeId node : select_storage({0, 1, 2, 3, 4, 5})) {
     tracker.record_report(node, report);
   }
