@@ -14,7 +14,7 @@
 
 namespace quorate {
 
-inline constexpr std::size_t kMaxStorageNodeCount = kMaxNodeCount - kSlotCount;
+inline constexpr std::size_t kMaxStorageNodeCount = 1024;
 inline constexpr std::uint32_t kDefaultSegmentCount = 16;
 inline constexpr std::uint32_t kMinCacheMb = 1;
 inline constexpr std::uint32_t kMaxCacheMb = 1U << 24U;

@@ -62,13 +62,13 @@ class TableReader {
     const toml::array* const array = TRY(find_value(key))->as_array();
     const auto make_list_error = [&] {
       return make_value_error(
-          key, fmt::format("an array of integers from {} to {}", kSlotCount, kMaxNodeCount - 1));
+          key, fmt::format("an array of integers from {} to {}", kSlotCount, kNodeIdLimit - 1));
     };
     if (array == nullptr) return make_list_error();
     std::vector<NodeId> ids;
     for (const toml::node& element : *array) {
       const std::int64_t id = element.value_exact<std::int64_t>().value_or(0);
-      if (id < std::int64_t{kSlotCount} || id >= std::int64_t{kMaxNodeCount})
+      if (id < std::int64_t{kSlotCount} || id >= std::int64_t{kNodeIdLimit})
         return make_list_error();
       ids.push_back(static_cast<NodeId>(id));
     }
@@ -111,7 +111,7 @@ class TableReader {
 Result<NodeConfig> read_node(TableReader reader, NodeRole role) {
   const std::uint32_t id =
       TRY(role == NodeRole::kWriter ? reader.read_integer("id", 0, kSlotCount - 1)
-                                    : reader.read_integer("id", kSlotCount, kMaxNodeCount - 1));
+                                    : reader.read_integer("id", kSlotCount, kNodeIdLimit - 1));
   NodeConfig node{.role = role, .id = static_cast<NodeId>(id)};
   node.name = TRY(reader.read_string("name"));
   node.zone = TRY(reader.read_zone("zone"));

@@ -88,20 +88,21 @@ void GenerationRegistry::merge_greeting(const Greeting& greeting) {
 }
 
 void GenerationRegistry::merge_entries(const std::vector<Entry>& entries) {
-  NodeSet excluded_nodes;
+  std::vector<NodeId> excluded_nodes;
   for (const auto& [node, generation] : entries) {
-    if (get_node_index(node) >= kMaxNodeCount || generation <= get_generation(node)) continue;
+    if (get_node_index(node) >= kNodeIdLimit || generation <= get_generation(node)) continue;
     generations_[node] = generation;
-    excluded_nodes.set(get_node_index(node));
+    excluded_nodes.push_back(node);
   }
-  if (excluded_nodes.none()) return;
+  if (excluded_nodes.empty()) return;
   if (const Result<void> result = check_self(); !result) {
     spdlog::error("this process takes no further part: {}", result.error()->message);
-    excluded_nodes.set();
+    excluded_nodes.insert(excluded_nodes.end(), listed_ids_.begin(), listed_ids_.end());
+    for (const auto& [peer, greeting] : greetings_) {
+      excluded_nodes.push_back(peer);
+    }
   }
-  for (std::size_t index = 0; index < kMaxNodeCount; ++index) {
-    if (excluded_nodes.test(index)) on_exclusion_(static_cast<NodeId>(index));
-  }
+  std::ranges::for_each(excluded_nodes, on_exclusion_);
   store_entries();
 }
 

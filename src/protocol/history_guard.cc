@@ -111,7 +111,7 @@ std::optional<MembershipNotice> HistoryGuard::create_membership_notice() const {
 NodeSet HistoryGuard::get_recent_nodes(const TicksByNode& ticks) const {
   NodeSet nodes;
   for (const auto& [node, tick] : ticks) {
-    nodes[get_node_index(node)] = context_.get_tick_count() - tick <= kRecentMessageTicks;
+    nodes.set(get_node_index(node), context_.get_tick_count() - tick <= kRecentMessageTicks);
   }
   return nodes;
 }

@@ -109,7 +109,7 @@ void MembershipVerifier::record_evidence(MembershipId id, const MembershipEviden
   Evidence& recorded = evidence_[id];
   recorded.epochs.insert(evidence.epochs.begin(), evidence.epochs.end());
   for (const NodeId node : evidence.holders) {
-    if (get_node_index(node) < kMaxNodeCount) recorded.holders[node] = context_.get_time();
+    if (get_node_index(node) < kNodeIdLimit) recorded.holders[node] = context_.get_time();
   }
 }
 

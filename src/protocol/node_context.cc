@@ -106,7 +106,7 @@ void NodeContext::send(std::span<const NodeId> destinations, const Message& mess
 void NodeContext::send_encoded(NodeId destination, std::string_view packet, bool is_control,
                                Duration max_delay) {
   // Otherwise a node that has not heard of the change yet would drop the message.
-  if (next_notice_ticks_.at(get_node_index(destination)) == 0) send_membership(destination);
+  if (next_notice_ticks_[destination] == 0) send_membership(destination);
   const std::optional<NodeId> relay = router_.find_relay(destination);
   if (relay && (is_control || (!self_.slot && is_storage_node(destination)))) {
     send_to_hop(*relay, {.origin = self_.id, .destination = destination, .packet = packet});
@@ -158,7 +158,7 @@ std::optional<MembershipNotice> NodeContext::create_notice(
 }
 
 void NodeContext::send_membership(NodeId destination) {
-  next_notice_ticks_.at(get_node_index(destination)) = tick_count_ + kTicksPerHeartbeat;
+  next_notice_ticks_[destination] = tick_count_ + kTicksPerHeartbeat;
   const std::optional<MembershipNotice> notice = create_notice({});
   if (!notice) return;
   output_.send(destination,
@@ -191,14 +191,14 @@ std::optional<Message> NodeContext::receive(NodeId& sender, std::string_view enc
 }
 
 std::optional<Message> NodeContext::decode_packet(NodeId sender, std::string_view encoded) {
-  if (get_node_index(sender) >= kMaxNodeCount) return std::nullopt;
+  if (get_node_index(sender) >= kNodeIdLimit) return std::nullopt;
   Result<Packet> packet = decode<Packet>(encoded);
   if (!packet) {
     spdlog::error("invalid message from node {}: {}", get_node_index(sender),
                   packet.error()->message);
     return std::nullopt;
   }
-  nodes_without_membership_[get_node_index(sender)] = packet->membership.version == 0;
+  nodes_without_membership_.set(get_node_index(sender), packet->membership.version == 0);
   if (!history_guard_.admit_packet(sender, *packet)) return std::nullopt;
   if (const auto* const notice = std::get_if<MembershipNotice>(&packet->message)) {
     handle_notice(sender, packet->membership, *notice);
@@ -264,7 +264,7 @@ void NodeContext::handle_request(NodeId sender, MembershipId membership,
 
 void NodeContext::handle_other_membership(NodeId sender, MembershipId membership) {
   PROBE("membership.dropped_message");
-  std::uint64_t& next_tick = next_notice_ticks_.at(get_node_index(sender));
+  std::uint64_t& next_tick = next_notice_ticks_[sender];
   if (tick_count_ < next_tick) return;
   if (membership.version < placement_.get_version()) {
     send_membership(sender);

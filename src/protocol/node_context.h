@@ -101,7 +101,7 @@ class NodeContext {
   NodeInfo self_;
   std::vector<NodeId> configured_nodes_;
   // Per node, when the current membership may be sent to it again. Zero if it never was.
-  std::array<std::uint64_t, kMaxNodeCount> next_notice_ticks_{};
+  NodeArray<std::uint64_t> next_notice_ticks_;
   NodeSet nodes_without_membership_;
   // Those of the last membership whose adoption was deferred. See MembershipRequest.
   std::vector<NodeId> missing_holders_;

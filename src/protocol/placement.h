@@ -7,18 +7,9 @@
 
 #include "page/page_id.h"
 #include "protocol/membership.h"
+#include "protocol/node_set.h"
 
 namespace quorate {
-
-// Every NodeId is less than this.
-inline constexpr std::size_t kMaxNodeCount = 256;
-
-// Indexed by NodeId.
-using NodeSet = std::bitset<kMaxNodeCount>;
-
-constexpr std::size_t get_node_index(NodeId node) {
-  return static_cast<std::size_t>(node);
-}
 
 // A page id holds, from the top: the segment (16 bits), a flag that is clear for system trees, the
 // allocating slot (4 bits) and that slot's page number (43 bits). A writer therefore allocates

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <array>
-
 #include "protocol/node_context.h"
 
 namespace quorate {
@@ -13,13 +11,13 @@ class ReplicaRanking {
   explicit ReplicaRanking(const NodeContext& context) : context_(context) {}
 
   void record_reply(NodeId node, Duration round_trip, bool is_serving_pages);
-  void record_disconnect(NodeId node) { samples_.at(get_node_index(node)) = {}; }
+  void record_disconnect(NodeId node) { samples_[node] = {}; }
 
   // Returns the replica with the given rank, modulo kReplicaCount. Rank 0 is the best.
   [[nodiscard]] NodeId choose_replica(ReplicaSet replicas, std::size_t rank) const;
 
   [[nodiscard]] Duration get_round_trip(NodeId node) const {
-    return samples_.at(get_node_index(node)).round_trip;
+    return samples_.get_value(node).round_trip;
   }
 
  private:
@@ -30,7 +28,7 @@ class ReplicaRanking {
   };
 
   const NodeContext& context_;
-  std::array<Sample, kMaxNodeCount> samples_{};
+  NodeArray<Sample> samples_;
   MonotonicTime last_reply_time_ = MonotonicTime::min();
 };
 

@@ -10,23 +10,23 @@ constexpr std::uint32_t kMaxSilentIntervalCount = 2;
 }  // namespace
 
 void Router::handle(NodeId sender, LinkReport report) {
-  if (sender == self_ || report.hop_counts.size() > kMaxNodeCount) return;
+  if (sender == self_ || report.hop_counts.size() > kNodeIdLimit) return;
   add_routes(sender, report);
   peers_[sender] = {.report = std::move(report)};
 }
 
 void Router::add_routes(NodeId peer, const LinkReport& report) {
   if (!std::ranges::binary_search(report.heard_nodes, self_)) return;
-  routes_.at(get_node_index(peer)) = {.first_hop = peer, .hop_count = 1};
+  routes_[peer] = {.first_hop = peer, .hop_count = 1};
   for (std::size_t index = 0; index < report.hop_counts.size(); ++index) {
     const std::uint8_t remaining_count = report.hop_counts[index];
     if (remaining_count == 0 || remaining_count >= kMaxHopCount) continue;
-    Route& route = routes_.at(index);
+    Route& route = routes_[static_cast<NodeId>(index)];
     if (route.hop_count == 0 || remaining_count + 1 < route.hop_count) {
       route = {.first_hop = peer, .hop_count = static_cast<std::uint8_t>(remaining_count + 1)};
     }
   }
-  routes_.at(get_node_index(self_)) = {};
+  routes_[self_] = {};
 }
 
 bool Router::is_link_reported(NodeId peer, NodeId node) const {
@@ -47,7 +47,8 @@ LinkReport Router::start_interval() {
     report.heard_nodes.push_back(node);
     add_routes(node, peer.report);
   }
-  std::ranges::transform(routes_, std::back_inserter(report.hop_counts), &Route::hop_count);
+  std::ranges::transform(routes_.get_values(), std::back_inserter(report.hop_counts),
+                         &Route::hop_count);
   while (!report.hop_counts.empty() && report.hop_counts.back() == 0) {
     report.hop_counts.pop_back();
   }

@@ -24,7 +24,7 @@ class Router {
 
   // Returns the first node of the shortest path, or nothing if the link works or there is no path.
   [[nodiscard]] std::optional<NodeId> find_relay(NodeId destination) const {
-    const Route& route = routes_.at(get_node_index(destination));
+    const Route route = routes_.get_value(destination);
     return route.hop_count > 1 ? std::optional(route.first_hop) : std::nullopt;
   }
 
@@ -47,7 +47,7 @@ class Router {
 
   NodeId self_;
   std::map<NodeId, Peer> peers_;
-  std::array<Route, kMaxNodeCount> routes_{};
+  NodeArray<Route> routes_;
 };
 
 }  // namespace quorate

@@ -23,7 +23,7 @@ NodeSet DependencyTracker::get_missing_nodes(const Placement& placement) const {
     }
     if ((replicas & active_nodes_.at(slot)).count() < kMinIntactCount) required_nodes |= replicas;
   }
-  return required_nodes & ~reporting_nodes_;
+  return required_nodes - reporting_nodes_;
 }
 
 }  // namespace quorate

@@ -46,8 +46,8 @@ void LogSync::tick() {
 NodeSet LogSync::get_answering_nodes(std::uint64_t max_silent_ticks) const {
   NodeSet nodes;
   for (const NodeId node : context_.get_placement().get_storage_nodes()) {
-    const std::size_t index = get_node_index(node);
-    nodes[index] = context_.get_tick_count() - reply_ticks_.at(index) <= max_silent_ticks;
+    nodes.set(get_node_index(node),
+              context_.get_tick_count() - reply_ticks_.get_value(node) <= max_silent_ticks);
   }
   return nodes;
 }
@@ -78,7 +78,7 @@ bool LogSync::has_quorum() const {
 }
 
 void LogSync::handle(NodeId sender, const SyncReply& reply) {
-  reply_ticks_.at(get_node_index(sender)) = context_.get_tick_count();
+  reply_ticks_[sender] = context_.get_tick_count();
   const std::optional<SyncTargets> targets = prober_.handle(sender, reply);
   if (!targets) return;
   const auto round = std::ranges::find(answered_rounds_, targets->round, &SyncTargets::round);

@@ -64,8 +64,8 @@ class LogSync {
   std::uint64_t requested_round_ = 0;
   std::deque<SyncTargets> answered_rounds_;
   std::optional<std::uint64_t> last_answer_tick_;
-  // By node index, when its last reply arrived.
-  std::array<std::uint64_t, kMaxNodeCount> reply_ticks_{};
+  // Per node, when its last reply arrived.
+  NodeArray<std::uint64_t> reply_ticks_;
   bool lacks_segment_links_ = false;
   std::uint64_t completed_round_ = 0;
   MonotonicTime completed_start_time_;

@@ -43,8 +43,8 @@ std::shared_ptr<PageFetch> PageFetcher::load(PageId page, const Snapshot& applie
 NodeId PageFetcher::choose_next_replica(Request& request) const {
   const Placement& placement = context_.get_placement();
   const PageId page = request.message.page;
-  if ((placement.get_page_nodes(page) & ~request.tried_replicas).none()) {
-    request.tried_replicas.reset();
+  if ((placement.get_page_nodes(page) - request.tried_replicas).none()) {
+    request.tried_replicas = {};
   }
   for (std::size_t rank = request.first_rank;; ++rank) {
     const NodeId node = ranking_.choose_replica(placement.get_page_replicas(page), rank);

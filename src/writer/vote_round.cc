@@ -229,7 +229,7 @@ void VoteRound::tick(bool is_quorum_answering, const NodeSet& answering_nodes) {
             ? kTimeoutTicks
             : kTimeoutTicks + kBusyTimeoutTicks + tracker.attempt->get_redo_bytes() / kBytesPerTick;
     const auto lacks_voters = [&](const NodeSet* replicas) {
-      return (*replicas & (tracker.acceptances | (answering_nodes & ~tracker.fenced_replicas)))
+      return (*replicas & (tracker.acceptances | (answering_nodes - tracker.fenced_replicas)))
                  .count() < kQuorum;
     };
     const bool lacks_quorum =

@@ -58,7 +58,7 @@ TEST(ClusterFileTest, ErrorsNameLocationAndCause) {
            {"\"s1\"", "\"../s1\"", "invalid node name"},
            {"\"s1\"", "\"ca\"", "is reserved"},
            {"id = 17", "id = 16", "id 16 of s1 is used twice"},
-           {"id = 17", "id = 3", "invalid value of id: expected an integer from 16 to 255"},
+           {"id = 17", "id = 3", "invalid value of id: expected an integer from 16 to 65534"},
            {"segments = 4", "segments = 4\nremoved_ids = [17]", "id 17 of s1 is in removed_ids"},
            {"segments = 4", "segments = 4\nremoved_ids = [3]", "c.toml:5:15: invalid value"},
            {"segments = 4", "segments = 4\nremoved_ids = 30", "expected an array of integers"},

@@ -20,7 +20,7 @@ Result<NodeSet> select_nodes(const ClusterConfig& config, const std::string& sel
   for (const std::string& selector : std::vector<std::string>(absl::StrSplit(selectors, ','))) {
     NodeSet matches;
     for (const NodeConfig& node : config.nodes) {
-      matches[get_node_index(node.id)] = matches_selector(node, selector);
+      matches.set(get_node_index(node.id), matches_selector(node, selector));
     }
     if (matches.none()) {
       return make_error(
@@ -80,7 +80,8 @@ Result<std::vector<ControlCall>> plan_cluster_fault(const ClusterConfig& config,
                                                     const ClusterFaultOptions& options) {
   LinkSelection links{.is_symmetric = kind == FaultKind::kDropOutgoing && !options.is_one_way};
   links.nodes = TRY(select_nodes(config, options.nodes));
-  links.peers = options.peers.empty() ? ~links.nodes : TRY(select_nodes(config, options.peers));
+  links.peers = options.peers.empty() ? TRY(select_nodes(config, "writers,storage")) - links.nodes
+                                      : TRY(select_nodes(config, options.peers));
   std::vector<ControlCall> calls;
   for (const NodeConfig& node : config.nodes) {
     std::vector<Fault> faults =

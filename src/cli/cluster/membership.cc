@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <ctime>
+#include <set>
 #include <thread>
 
 #include "cli/cluster/init.h"
@@ -44,13 +45,17 @@ Result<void> check_is_down(const ClusterStatus& status, const NodeConfig& node) 
 // above all earlier ones, because nodes treat a gap in the cluster file's ids as a removal.
 Result<std::size_t> find_free_index(const ClusterConfig& config, const Membership& membership,
                                     NodeRole role) {
-  const std::size_t limit = role == NodeRole::kWriter ? kSlotCount : kMaxStorageNodeCount;
+  const std::size_t limit = role == NodeRole::kWriter ? kSlotCount : kNodeIdLimit - kSlotCount;
+  std::set<NodeId> taken_ids(config.removed_ids.begin(), config.removed_ids.end());
+  for (const NodeConfig& node : config.nodes) {
+    taken_ids.insert(node.id);
+  }
+  for (const Member& member : membership.members) {
+    taken_ids.insert(member.info.id);
+  }
   std::optional<std::size_t> free_index;
   for (std::size_t index = 0; index < limit; ++index) {
-    const NodeId id = get_node_id(role, index);
-    const bool is_taken = std::ranges::count(config.nodes, id, &NodeConfig::id) > 0 ||
-                          std::ranges::count(config.removed_ids, id) > 0 ||
-                          membership.find_member(id) != nullptr;
+    const bool is_taken = taken_ids.contains(get_node_id(role, index));
     if (!is_taken && !free_index) free_index = index;
     if (is_taken && role == NodeRole::kStorage) free_index.reset();
   }

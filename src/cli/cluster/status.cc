@@ -50,7 +50,7 @@ std::string quote_shell_argument(const std::string& text) {
 void count_segments(ClusterStatus& status) {
   NodeSet ready_nodes;
   for (const NodeStatus& entry : status.nodes) {
-    ready_nodes[get_node_index(entry.node.id)] = entry.state == NodeState::kUp;
+    ready_nodes.set(get_node_index(entry.node.id), entry.state == NodeState::kUp);
   }
   const Placement placement(status.membership);
   for (std::uint32_t segment = 0; segment < placement.get_segment_count(); ++segment) {

@@ -11,7 +11,7 @@ void LogLagTracker::record_reply(NodeId peer, const SyncReply& reply, const Plac
     has_entries &= reply.last_positions.at(slot).value_or(LogPosition()).index >= expected[slot] ||
                    !placement.find_log_replica(slot, peer);
   }
-  current_nodes_[get_node_index(peer)] = has_entries;
+  current_nodes_.set(get_node_index(peer), has_entries);
 }
 
 }  // namespace quorate

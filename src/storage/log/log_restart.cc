@@ -237,7 +237,7 @@ void LogRestart::add_obstacles(RestartObstacles& obstacles) const {
     missing_nodes.set(get_node_index(predecessor->node));
   }
   const NodeSet unconfirmed_nodes = context_.get_history_guard().get_unconfirmed_nodes();
-  obstacles.missing_nodes |= missing_nodes & ~unconfirmed_nodes;
+  obstacles.missing_nodes |= missing_nodes - unconfirmed_nodes;
   obstacles.unconfirmed_nodes |= missing_nodes & unconfirmed_nodes;
   if (missing_nodes.any() || !find_all_repliers()) return;
   if (!has_enough_intact_disks()) obstacles.lacks_intact_disks = true;

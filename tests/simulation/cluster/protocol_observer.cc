@@ -13,8 +13,7 @@ void ProtocolObserver::observe(const Envelope& envelope) {
     record_append(envelope.sender, *append);
   } else if (const auto* report = envelope.get_if<LogStatusReport>()) {
     record_chosen(report->status.slot, report->status.chosen);
-    logs_.at(report->status.slot).reported_positions.at(get_node_index(envelope.sender)) =
-        report->status.chosen;
+    logs_.at(report->status.slot).reported_positions[envelope.sender] = report->status.chosen;
   } else if (const auto* commit = envelope.get_if<CommitNotice>()) {
     record_chosen(commit->slot, commit->position);
   } else if (const auto* streamed = envelope.get_if<ChosenEntry>()) {

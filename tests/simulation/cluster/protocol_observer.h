@@ -52,7 +52,7 @@ class ProtocolObserver {
     // Each is either chosen or aborted, for ever.
     std::map<AttemptId, bool> is_attempt_chosen;
     Epoch highest_epoch = 0;
-    std::array<LogPosition, kMaxNodeCount> reported_positions{};
+    NodeArray<LogPosition> reported_positions;
   };
 
   void record_append(NodeId sender, const AppendRequest& request);
