@@ -30,8 +30,9 @@ Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& opt
   const MergeScheduler::Token registration =
       options.requires_current_data ? services_.merges.wait_for_merge(fiber_) : nullptr;
   TransactionOptions effective_options = options;
-  effective_options.is_strong |=
-      options.requires_current_data && services_.sync_policy.should_synchronize();
+  // Under READ COMMITTED, the first statement has a round of its own.
+  effective_options.is_strong |= options.requires_current_data && !options.is_read_committed &&
+                                 services_.sync_policy.should_synchronize();
   if (effective_options.is_strong) TRY(fiber_.synchronize());
   if (!options.is_single_query) {
     const bool has_state = options.continues_transaction && !retry_state_.retry_deadline;
