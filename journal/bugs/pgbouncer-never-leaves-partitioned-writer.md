@@ -1,4 +1,4 @@
-# pgbouncer keeps using a partitioned writer (open)
+# pgbouncer kept using a partitioned writer
 
 ## Found by
 
@@ -6,24 +6,22 @@ An independent model tester, report `pooled-clients`.
 
 ## Symptom
 
-Every transaction gets `57P03`, also on new client connections, although pgbouncer's load balancer would choose a
+Every transaction got `57P03`, also on new client connections, although pgbouncer's load balancer would choose a
 healthy writer.
 
 ## Cause
 
-The error does not close the connection, so pgbouncer returns it to its pool until `server_lifetime` ends.
+The error did not close the connection, so pgbouncer returned it to its pool until `server_lifetime` ended.
 
 ## Fix
 
-None. Closing the connection at a `57P03` after 30 s of unavailability was considered and rejected: `quorate
-restore` and `bench` retry on one connection for 5 minutes, and would no longer outlast such an outage. They have to
-reconnect first, or the client has to choose the behavior with a new setting. A short `server_lifetime` avoids the
-bug, as the test's `--control` shows.
+Once the writer has been unavailable for `quorate.outage_timeout`, by default 10 s, a `57P03` is fatal. `quorate
+backup`, `restore` and `bench load` retry on one connection for 5 minutes, so they disable the timeout.
 
 ## Cost
 
-None.
+A client that retries `57P03` on the same connection loses that connection in an outage of over 10 s.
 
 ## Test
 
-`tests/known_issues/pgbouncer_never_leaves_partitioned_writer.py` is expected to fail.
+`tests/regressions/pgbouncer_never_leaves_partitioned_writer.py`.
