@@ -35,7 +35,7 @@ class ProtocolObserver {
 
   // Returns the chosen position in the latest status that replica has sent.
   [[nodiscard]] LogPosition get_reported_position(Slot slot, NodeId replica) const {
-    return logs_.at(slot).reported_positions.at(get_node_index(replica));
+    return logs_.at(slot).reported_positions.get_value(replica);
   }
 
  private:
