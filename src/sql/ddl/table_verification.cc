@@ -5,7 +5,7 @@
 
 #include "base/mutex.h"
 #include "sql/binder/index_time_zones.h"
-#include "sql/ddl/entry_digest.h"
+#include "sql/ddl/index_digest.h"
 #include "sql/ddl/scan_plan.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/plan/privileges.h"
@@ -94,7 +94,7 @@ class TableVerifier {
     // Starts the keys of its entries in sorter_.
     std::string prefix;
     // Null if the index has none in digests_.
-    EntryDigest* digest = nullptr;
+    IndexDigest* digest = nullptr;
   };
 
   struct Problem {
@@ -184,7 +184,7 @@ class TableVerifier {
         index == table_.indexes.end() ? scan_tree(context_, range.tree, range.keys)
                                       : scan_index(*context_.transaction, *index, range.keys,
                                                    ScanDirection::kForward, ReadMode::kSnapshot);
-    for (EntryDigest& digest = digests_[range.tree]; TRY(entries->advance());) {
+    for (IndexDigest& digest = digests_[range.tree]; TRY(entries->advance());) {
       digest.add_stored_entry(entries->get_key(),
                               range.tree == table_.overflow_tree ? "" : entries->get_value());
     }
@@ -199,7 +199,7 @@ class TableVerifier {
         TRY(add_check(*std::ranges::find(table_.checks, id, &CheckConstraint::id)));
       }
     }
-    EntryDigest& chunks = digests_[table_.overflow_tree];
+    IndexDigest& chunks = digests_[table_.overflow_tree];
     const std::unique_ptr<Cursor> rows =
         scan_tree(context_, table_.get_clustered_index().tree, keys);
     while (TRY(rows->advance())) {
@@ -426,7 +426,7 @@ class TableVerifier {
   // Null if the transaction has writes, which no other fiber can read.
   std::shared_ptr<const OpenSnapshot> snapshot_;
   // Of the indexes and the overflow values.
-  std::map<TreeId, EntryDigest> digests_;
+  std::map<TreeId, IndexDigest> digests_;
   std::vector<SecondaryIndex> indexes_;
   std::vector<std::pair<const CheckConstraint*, RowExpression>> checks_;
   MemoryLimits limits_;

@@ -11,7 +11,7 @@ namespace quorate {
 
 // Compares the expected and the stored entries of a tree in constant memory, whatever their order.
 // Each bucket of keys sums the hashes of the former, minus those of the latter.
-class EntryDigest {
+class IndexDigest {
  public:
   void add_expected_entry(std::string_view key, std::string_view value) {
     add_entry(key, value, 1);
@@ -20,7 +20,7 @@ class EntryDigest {
     add_entry(key, value, UINT64_MAX);
   }
 
-  void add_digest(const EntryDigest& other) {
+  void add_digest(const IndexDigest& other) {
     std::ranges::transform(sums_, other.sums_, sums_.begin(), std::plus());
   }
 
