@@ -55,6 +55,12 @@ only where the planner would have deferred them, or a trigger changes an indexed
 `replace_audit_trigger` failed in 2 of 100 seeds: a write that commits between that snapshot and the proposal is neither copied nor
 audited. A transaction that changes the triggers of a table that it has read now locks or freezes the table. 200 seeds then passed.
 
+## Measurement
+
+`compare.py tpcc-functions`: 3 warehouses, 24 clients in a closed loop, three alternating rounds of 8 s. Servers and clients shared
+three cores of a loaded machine. Quorate completed 788, 882 and 928 new orders a second, and PostgreSQL 18 with five standbys 448, 525
+and 356. That is twice PostgreSQL, and the target of three times is not shown. The interpreter has 3 to 4% of a writer's samples.
+
 ## Not built
 
 - **A procedure's `COMMIT`** ends the unit of re-execution. Such a call could start over interactively, as polling does.

@@ -66,6 +66,13 @@ TEST_F(WorkloadTest, TpccKeepsItsConsistencyConditions) {
   EXPECT_TRUE(run_bench({"check"}));
 }
 
+TEST_F(WorkloadTest, TpccAsFunctionsKeepsItsConsistencyConditions) {
+  ASSERT_TRUE(run_bench({"load", "--mix", "tpcc-functions", "--warehouses", "1"}));
+  ASSERT_TRUE(run_bench({"run", "--mix", "tpcc-functions", "--clients", "4", "--routing", "random",
+                         "--warmup", "0", "--seconds", "2"}));
+  EXPECT_TRUE(run_bench({"check"}));
+}
+
 TEST(DemoTest, PassesAndRemovesItsDirectory) {
   const PortRange ports;
   const TemporaryDirectory directory;
