@@ -282,12 +282,16 @@ std::optional<Conversion> find_bit_conversion(TypeId source, TypeId target) {
 }
 
 Result<std::int64_t> convert_routine_to_oid(std::string_view name, const Call& call) {
+  if (call.context.object_names == nullptr)
+    return make_error(ErrorCode::kFeatureNotSupported, R"(function "{}" needs a catalog)", name);
   return TRY(call.context.object_names->resolve_oid(get_source(call), name));
 }
 
 std::string convert_oid_to_routine(std::int64_t oid, const Call& call) {
-  return call.context.object_names->find_name(get_target(call), static_cast<std::uint32_t>(oid))
-      .value_or(oid == 0 ? "-" : std::to_string(oid));
+  std::optional<std::string> name;
+  if (call.context.object_names != nullptr)
+    name = call.context.object_names->find_name(get_target(call), static_cast<std::uint32_t>(oid));
+  return name.value_or(oid == 0 ? "-" : std::to_string(oid));
 }
 
 // regproc and regprocedure hold names. Only one direction is implicit, so a comparison uses OIDs.
