@@ -3,6 +3,7 @@
 #include "txn/contention/bulk_turns.h"
 #include "txn/contention/retry_matcher.h"
 #include "txn/contention/split_tracker.h"
+#include "txn/contention/transaction_signature.h"
 #include "txn/rows/row_placer.h"
 #include "txn/transaction_manager.h"
 #include "txn/transaction_services.h"
@@ -10,7 +11,7 @@
 namespace quorate {
 
 // Executes, commits and re-executes the transactions of one client.
-class Runner final : public TransactionRunner {
+class Runner final : public TransactionRunner, private RowTransaction::LookupObserver {
  public:
   using PageBody = absl::FunctionRef<Result<void>(PageTransaction&)>;
 
@@ -25,6 +26,9 @@ class Runner final : public TransactionRunner {
   Result<void> commit(std::unique_ptr<Transaction> transaction) override;
   Result<void> publish_rollback(Transaction& transaction, bool is_ending) override;
   std::unique_ptr<Transaction> import_snapshot(const OpenSnapshot& snapshot) override;
+  Result<void> begin_query(Transaction& transaction, std::uint64_t fingerprint,
+                           bool may_wait) override;
+  void fix_snapshot() override;
   void release_turn() override;
   Result<void> renew_turn() override;
   bool postpone_turn(Transaction& transaction) override;
@@ -94,6 +98,12 @@ class Runner final : public TransactionRunner {
     // turn.
     bool has_postponed_turn = false;
     bool may_postpone_turn = true;
+    // Under READ COMMITTED, its turn starts at its opening statement, unless that has once failed
+    // to replace its snapshot.
+    bool defers_turn = false;
+    bool may_defer_turn = true;
+    // Under which RecentLosses has its last loss.
+    std::optional<std::uint64_t> loss_signature;
     // Losses on pages for which it had not queued.
     std::uint32_t loss_count = 0;
     // The pages for which it queues, and those of them that it does not write.
@@ -103,6 +113,8 @@ class Runner final : public TransactionRunner {
     std::vector<PageId> turn_pages;
     // Of a placement: the pages that its transaction had reserved.
     std::vector<PageId> reserved_pages;
+    // Of a placement: what its transaction has read.
+    std::span<const KeyRead> reads;
     // Of a large loser, whose next execution also uses the leaves that are split off meanwhile.
     SplitTracker splits;
     std::unique_ptr<ContentionScheduler::Ticket> ticket;
@@ -163,6 +175,16 @@ class Runner final : public TransactionRunner {
                                std::uint32_t max_retries);
   Result<Outcome> commit_rows(RowTransaction& transaction, RetryState& retry_state);
 
+  Result<void> handle_lookup(RowTransaction& rows, TreeId tree, std::string_view key) override;
+  // Starts a turn if the transaction is a retry, or if one of keys has a queue of reservations.
+  Result<void> match_recent_losses(RowTransaction& rows, std::span<const TreeKey> keys);
+  void adopt_retry(RecentLoss& loss);
+  // Waits for the pages of retry_state_, if any, and then replaces the snapshot of rows.
+  Result<void> start_turn(RowTransaction& rows);
+  [[nodiscard]] std::optional<std::uint64_t> find_loss_signature(
+      RowTransaction& rows, std::span<const PageId> lost_pages) const;
+  void publish_loss(RetryState& retry_state, std::optional<std::uint64_t> signature);
+
   static Outcome make_conflict_outcome(const RowPlacer& placer);
   void record_duration(RowTransaction& rows, RetryState& retry_state) const;
   // Prepares for the client's retry. Every loss of an interactive transaction ends here.
@@ -205,6 +227,10 @@ class Runner final : public TransactionRunner {
 
   // Of the open interactive transaction, or left by a loser for the client's retry.
   RetryState retry_state_;
+  // Of the last interactive transaction.
+  TransactionSignature signature_;
+  // Its opening statement has not started, or may still replace its snapshot.
+  bool is_opening_ = false;
   bool has_confirmed_failure_ = false;
   TreeId unreserved_tree_ = PageId::kNone;
   BulkTurnPolicy bulk_turn_policy_;

@@ -34,11 +34,14 @@ Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& opt
   effective_options.is_strong |= options.requires_current_data && !options.is_read_committed &&
                                  services_.sync_policy.should_synchronize();
   if (effective_options.is_strong) TRY(fiber_.synchronize());
+  signature_.clear();
+  is_opening_ = options.requires_current_data && !options.is_replayed;
   if (!options.is_single_query) {
     const bool has_state = options.continues_transaction && !retry_state_.retry_deadline;
     retry_state_ = has_state ? take_current_state() : take_retry_state();
     retry_state_.ticket.reset();
-    TRY(renew_turn());
+    retry_state_.defers_turn &= options.is_read_committed && is_opening_;
+    if (!retry_state_.defers_turn) TRY(renew_turn());
   } else if (!retry_state_.retry_deadline) {
     retry_state_ = {};
   } else if (options.continues_transaction) {
@@ -50,7 +53,9 @@ Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& opt
   // A turn starts once this writer's previous attempt on its pages is submitted (S8).
   effective_options.includes_pending_commits |=
       options.requires_current_data && retry_state_.ticket;
-  return std::make_unique<RowTransaction>(services_, fiber_, effective_options);
+  auto transaction = std::make_unique<RowTransaction>(services_, fiber_, effective_options);
+  transaction->set_lookup_observer(*this);
+  return transaction;
 }
 
 Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
@@ -195,10 +200,15 @@ void Runner::record_interactive_loss(RowTransaction& rows, RetryState retry_stat
     retry_state.matcher.record_loss(*outcome.write_set, *access);
   }
   retry_state.has_lost_search |= outcome.is_lost_search || rows.has_stale_search();
-  if (std::exchange(retry_state.is_retry, true) || lost_pages == last_lost_pages_ ||
-      retry_state.is_long()) {
+  const std::optional<std::uint64_t> signature = find_loss_signature(rows, lost_pages);
+  const bool is_hot =
+      lost_pages == last_lost_pages_ || !retry_state.pages.empty() ||
+      (signature && services_.recent_losses.has_loss(*signature)) ||
+      (!lost_pages.empty() && services_.scheduler.has_reservation(lost_pages.front()));
+  if (std::exchange(retry_state.is_retry, true) || is_hot || retry_state.is_long()) {
     add_lost_pages(retry_state, outcome);
   }
+  publish_loss(retry_state, signature);
   last_lost_pages_ = std::move(lost_pages);
   retry_state.may_postpone_turn = !std::exchange(retry_state.has_postponed_turn, false);
   retry_state.matcher.start_retry();
@@ -237,6 +247,7 @@ Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, RetrySt
   RetryState placement{.priority = retry_state.priority,
                        .turn_pages = list_turn_pages(placer.get_writes()),
                        .ticket = std::move(retry_state.ticket)};
+  if (!transaction.get_options().is_replayed) placement.reads = transaction.get_reads();
   if (placement.ticket && placement.ticket->has_exclusive_turn()) {
     placement.reserved_pages = retry_state.pages;
   }

@@ -45,6 +45,18 @@ std::size_t count_pages_of_largest_tree(const WriteSet& write_set) {
   return max_count;
 }
 
+// Returns a leaf among the sorted pages whose change fails the placement of reads.
+std::optional<PageRead> find_required_version(std::span<const KeyRead> reads,
+                                              std::span<const PageId> pages) {
+  for (const KeyRead& read : reads) {
+    if (read.on_leaf_conflict != KeyRead::LeafConflict::kFail) continue;
+    for (const PageRead& leaf : read.leaves) {
+      if (std::ranges::binary_search(pages, leaf.page)) return leaf;
+    }
+  }
+  return std::nullopt;
+}
+
 void sort_and_deduplicate(std::vector<PageId>& pages) {
   std::ranges::sort(pages);
   pages.erase(std::ranges::unique(pages).begin(), pages.end());
@@ -72,6 +84,9 @@ Runner::RetryState Runner::take_current_state() {
 Runner::RetryState Runner::take_retry_state() {
   RetryState retry_state = std::exchange(retry_state_, {});
   const std::optional<MonotonicTime> deadline = std::exchange(retry_state.retry_deadline, {});
+  if (const auto signature = std::exchange(retry_state.loss_signature, {})) {
+    services_.recent_losses.cancel_retry(*signature, retry_state.priority);
+  }
   if (deadline && writer_.get_context().get_time() < *deadline) return retry_state;
   return create_retry_state(TurnKind::kExclusive);
 }
@@ -118,6 +133,13 @@ bool Runner::add_lost_pages(RetryState& retry_state, const Outcome& outcome) con
       std::ranges::all_of(lost_pages, is_validated) ? retry_state.validation_loss_count + 1 : 0;
   std::ranges::copy(lost_pages, std::back_inserter(pages));
   std::ranges::copy(retry_state.turn_pages, std::back_inserter(pages));
+  // A conflict names one page, but the retry would also lose on those that others have reserved.
+  for (const PageAccess& access : outcome.write_set->pages) {
+    if (retry_state.is_retry && access.kind == RecordKind::kWrite &&
+        services_.scheduler.has_reservation(access.page)) {
+      pages.push_back(access.page);
+    }
+  }
   if (retry_state.is_long() && !std::exchange(retry_state.precedes_splits, true)) {
     retry_state.kind = TurnKind::kExclusive;
     retry_state.priority -= 2 * kPrecedence;
@@ -172,6 +194,7 @@ void Runner::request_turn(RetryState& retry_state, Duration timeout) {
        .pages = retry_state.pages,
        .validated_pages = retry_state.validated_pages,
        .reserved_pages = retry_state.reserved_pages,
+       .required_version = find_required_version(retry_state.reads, retry_state.pages),
        .wait_timeout = timeout + std::min(2 * retry_state.duration, kMaxTurnDuration),
        .turn_duration = std::min(2 * retry_state.duration + kTurnSlack, kMaxTurnDuration)});
 }

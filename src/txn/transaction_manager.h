@@ -74,6 +74,14 @@ class TransactionRunner {
   // the runner, and needs no commit.
   virtual std::unique_ptr<Transaction> import_snapshot(const OpenSnapshot& snapshot) = 0;
 
+  // Call after Transaction::begin_statement of an interactive transaction, with the fingerprint of
+  // the query. The one from which page conflicts count may wait for a turn, and then continues at a
+  // later snapshot of the same schema. With may_wait, that can also happen in its lookups.
+  virtual Result<void> begin_query(Transaction& transaction, std::uint64_t fingerprint,
+                                   bool may_wait) = 0;
+  // Ends that. Call before the client can observe that the query has started.
+  virtual void fix_snapshot() = 0;
+
   // Ends the reservation of pages that begin makes for the retry of a loser. Call when such a
   // transaction ends without a commit.
   virtual void release_turn() = 0;

@@ -3,6 +3,7 @@
 #include "txn/contention/conflict_tracker.h"
 #include "txn/contention/contention_scheduler.h"
 #include "txn/contention/lost_searches.h"
+#include "txn/contention/recent_losses.h"
 #include "txn/locks/marker_notices.h"
 #include "txn/locks/row_watches.h"
 #include "txn/maintenance/merge_scheduler.h"
@@ -45,6 +46,7 @@ struct TransactionServices {
   SyncPolicy sync_policy;
   ContentionScheduler scheduler;
   LostSearches lost_searches;
+  RecentLosses recent_losses;
   MaintenanceQueue maintenance;
   MergeScheduler merges;
   ConflictTracker conflicts;

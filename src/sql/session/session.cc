@@ -14,6 +14,7 @@ Result<void> execute_interruptibly(SessionState& state, absl::FunctionRef<Result
   state.has_open_pipeline = false;
   Result<void> result = execute();
   state.is_executing = false;
+  state.context.runner->fix_snapshot();
   state.timer.stop();
   if (std::exchange(state.is_interrupted, false)) state.context.set_interrupt(std::nullopt);
   if (!result) {

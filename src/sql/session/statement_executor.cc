@@ -253,6 +253,7 @@ Result<std::uint64_t> StatementExecutor::send_rows(Portal& portal, std::uint64_t
   std::uint64_t row_count = 0;
   Result<void> result = read_portal(portal, [&]() -> Result<void> {
     while (const std::optional<std::span<const Value>> row = TRY(portal.rows.read_row())) {
+      if (row_count == 0) context_.runner->fix_snapshot();
       TRY(context_.sink.add_row(*row, *portal.columns, portal.result_formats));
       if (++row_count == row_limit) break;
     }

@@ -193,6 +193,12 @@ Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(PreparedS
   }
   state_.execution.has_read_tables |= plan->plan->uses_snapshot();
   record_statement(plan->fingerprint);
+  if (is_interactive()) {
+    const bool takes_named_locks = plan->kind == StatementKind::kLocking &&
+                                   (skips_locked_rows(*plan->plan) || has_nowait_lock(*plan->plan));
+    TRY(context_.runner->begin_query(*context_.transaction, plan->fingerprint,
+                                     /*may_wait=*/!takes_named_locks));
+  }
   TRY(record_plan(*plan->plan));
   return plan;
 }

@@ -1,9 +1,12 @@
 #include "txn/contention/conflict_tracker.h"
 
+#include <absl/container/btree_set.h>
+
 #include <algorithm>
 
 #include "base/probe.h"
 #include "btree/contention_split.h"
+#include "btree/search.h"
 
 namespace quorate {
 namespace {
@@ -26,6 +29,24 @@ constexpr std::size_t kPartCount = 8;
 constexpr std::uint64_t kMaxSplitBurst = 32'768;
 constexpr std::uint64_t kCommitsPerSplit = 256;
 
+constexpr std::size_t kMaxSeparatedRowCount = 4;
+
+// A turn commits one interactive transaction, so the few rows that it updates together get a leaf
+// each.
+std::vector<std::string> list_split_keys(const Page& leaf, std::span<const std::string_view> keys) {
+  const absl::btree_set<std::string_view> distinct_keys(keys.begin(), keys.end());
+  const auto is_absent = [&](std::string_view key) { return !find_value(leaf, key); };
+  if (distinct_keys.size() > kMaxSeparatedRowCount ||
+      std::ranges::any_of(distinct_keys, is_absent)) {
+    return find_isolating_keys(leaf, keys);
+  }
+  std::vector<std::string> split_keys;
+  for (const std::string_view& key : distinct_keys) {
+    std::ranges::move(find_isolating_keys(leaf, {&key, 1}), std::back_inserter(split_keys));
+  }
+  return split_keys;
+}
+
 }  // namespace
 
 void ConflictTracker::record_conflict(const PageAccess& loser,
@@ -45,7 +66,7 @@ void ConflictTracker::record_interactive_loss(TreeId tree, PageId leaf,
          [&](const Page& image) {
            const bool has_keys = image.is_leaf() && (image.get_right_sibling() == PageId::kNone ||
                                                      std::ranges::max(keys) < image.get_high_key());
-           return has_keys ? find_isolating_keys(image, keys) : std::vector<std::string>();
+           return has_keys ? list_split_keys(image, keys) : std::vector<std::string>();
          });
 }
 

@@ -35,6 +35,14 @@ bool ContentionScheduler::Ticket::is_exclusive_on(PageId page) const {
   return kind_ == TurnKind::kExclusive || std::ranges::binary_search(reserved_pages_, page);
 }
 
+bool ContentionScheduler::Ticket::is_contended() const {
+  const auto has_successor = [&](PageId page) {
+    const auto& priorities = scheduler_.queues_.at(page).exclusive_priorities;
+    return priorities.size() > priorities.count(priority_);
+  };
+  return is_contended_ || (state_ == State::kGranted && std::ranges::any_of(pages_, has_successor));
+}
+
 ContentionScheduler::ContentionScheduler(Writer& writer)
     : writer_(writer),
       run_queues_(writer.get_context().get_loop(), [this] { run_queues(); }),
@@ -61,6 +69,10 @@ std::unique_ptr<ContentionScheduler::Ticket> ContentionScheduler::enqueue(Reques
   ticket->pages_ = std::move(request.pages);
   ticket->validated_pages_ = std::move(request.validated_pages);
   ticket->reserved_pages_ = std::move(request.reserved_pages);
+  // A placement that has survived a later version, such as a split, must not be woken by it again.
+  if (request.required_version && !has_later_version(*request.required_version)) {
+    ticket->required_version_ = request.required_version;
+  }
   ticket->turn_duration_ = request.turn_duration;
   // A large ticket takes half of this time only to place its claims.
   const Duration claim_duration =
@@ -176,6 +188,18 @@ std::vector<PageId> ContentionScheduler::find_blocked_pages(const WriteSet& writ
     }
   }
   return pages;
+}
+
+bool ContentionScheduler::has_reservation(PageId page) const {
+  const auto queue = queues_.find(page);
+  return queue != queues_.end() &&
+         (!queue->second.exclusive_priorities.empty() ||
+          writer_.get_context().get_tick_count() < queue->second.contention_end_tick);
+}
+
+bool ContentionScheduler::has_later_version(PageRead read) const {
+  const CommittedPage* const newest = writer_.get_reader().find_version(read.page);
+  return newest != nullptr && newest->version > read.version;
 }
 
 bool ContentionScheduler::has_held_page(const WriteSet& write_set) const {
@@ -342,10 +366,21 @@ void ContentionScheduler::speculate(PageId page) {
 }
 
 void ContentionScheduler::run_queues() {
+  std::vector<Ticket*> outdated_tickets;
   for (const auto& [priority, ticket] : tickets_) {
     if (ticket->is_upgrading()) continue_upgrade(*ticket);
     if (!ticket->is_waiting()) continue;
-    if (prepare_turn(*ticket)) grant(*ticket);
+    if (ticket->required_version_ && has_later_version(*ticket->required_version_)) {
+      outdated_tickets.push_back(ticket);
+    } else if (prepare_turn(*ticket)) {
+      grant(*ticket);
+    }
+  }
+  for (Ticket* const ticket : outdated_tickets) {
+    PROBE("contention.ticket_outdated");
+    remove(*ticket);
+    ticket->state_ = Ticket::State::kOutdated;
+    ticket->waiters_.notify_all();
   }
   if (!changed_claims_.empty()) {
     send_claims_.request(std::exchange(has_ended_contended_turn_, false));

@@ -40,8 +40,8 @@ class ContentionScheduler {
     [[nodiscard]] bool is_upgrading() const {
       return state_ == State::kGranted && !downgraded_pages_.empty();
     }
-    // Returns whether other writers are probably waiting for this turn to end.
-    [[nodiscard]] bool is_contended() const { return is_contended_; }
+    // Returns whether other writers or reservations are probably waiting for this turn to end.
+    [[nodiscard]] bool is_contended() const;
     [[nodiscard]] bool has_timed_out() const { return state_ == State::kTimedOut; }
     [[nodiscard]] bool has_expired() const { return state_ == State::kExpired; }
     [[nodiscard]] bool has_exclusive_turn() const {
@@ -53,7 +53,7 @@ class ContentionScheduler {
 
    private:
     friend class ContentionScheduler;
-    enum class State : std::uint8_t { kWaiting, kGranted, kExpired, kTimedOut };
+    enum class State : std::uint8_t { kWaiting, kGranted, kExpired, kTimedOut, kOutdated };
 
     explicit Ticket(ContentionScheduler& scheduler) : scheduler_(scheduler) {}
 
@@ -65,6 +65,7 @@ class ContentionScheduler {
     std::vector<PageId> pages_;
     std::vector<PageId> validated_pages_;
     std::vector<PageId> reserved_pages_;
+    std::optional<PageRead> required_version_;
     // Of the page that was last found not to be ready. The next search starts there.
     std::size_t blocking_index_ = 0;
     Duration turn_duration_{};
@@ -89,6 +90,8 @@ class ContentionScheduler {
     std::vector<PageId> validated_pages;
     // Those of pages on which even a shared turn is exclusive.
     std::vector<PageId> reserved_pages;
+    // The wait ends without a turn once this page has a later version than it has now.
+    std::optional<PageRead> required_version;
     Duration wait_timeout{};
     Duration turn_duration{};
   };
@@ -119,6 +122,10 @@ class ContentionScheduler {
 
   // Makes transactions queue for page until the replicas have said whether it is still contended.
   void record_lost_vote(PageId page);
+
+  // Returns whether page has an exclusive ticket, or a turn on it has just had rivals on other
+  // writers.
+  [[nodiscard]] bool has_reservation(PageId page) const;
 
   // Returns whether another transaction has an exclusive turn on a page of write_set.
   [[nodiscard]] bool has_held_page(const WriteSet& write_set) const;
@@ -168,6 +175,7 @@ class ContentionScheduler {
   };
 
   [[nodiscard]] bool is_blocked(const PageQueue& queue, Priority priority, RecordKind kind) const;
+  [[nodiscard]] bool has_later_version(PageRead read) const;
   [[nodiscard]] bool has_page_turn(PageId page, const PageQueue& queue) const;
   // Starts the speculations that ticket needs, and returns whether it can be granted.
   [[nodiscard]] bool prepare_turn(Ticket& ticket);

@@ -377,7 +377,14 @@ void RowPlacer::report_lost_leaves() {
   absl::btree_map<std::pair<TreeId, PageId>, std::vector<std::string_view>> keys_by_leaf;
   for (const KeyRead& read : transaction_.get_reads()) {
     if (read.on_leaf_conflict != kFail || read.kind == KeyRead::Kind::kRange) continue;
+    const auto* const write = transaction_.get_writes().find_write(read.tree, read.range.begin);
     for (const PageRead& leaf : read.leaves) {
+      // No split separates the consumers of a queue, which erase the same row.
+      const CommittedPage* const newest = writer_.get_reader().find_newest(leaf.page);
+      if (write != nullptr && !write->value && newest != nullptr && newest->image->is_leaf() &&
+          !find_value(*newest->image, read.range.begin)) {
+        return;
+      }
       if (writer_.get_reader().find_newest_version(leaf.page) > leaf.version &&
           keys_by_leaf.size() < kMaxReportedLeafCount) {
         keys_by_leaf[{read.tree, leaf.page}].push_back(read.range.begin);

@@ -368,6 +368,9 @@ Result<std::optional<std::string_view>> RowTransaction::get(TreeId tree, std::st
     shared_lock_markers_.record_lock(tree, RowLockKind::kShare);
     TRY(commit_shared_lock_markers());
   }
+  if (lookup_observer_ != nullptr && mode >= ReadMode::kSnapshot) {
+    TRY(lookup_observer_->handle_lookup(*this, tree, key));
+  }
   return read_key(make_read(tree, KeyRead::Kind::kValue, mode), key);
 }
 
@@ -424,6 +427,7 @@ Result<bool> RowTransaction::write_if(KeyRead read, std::string_view key,
 }
 
 Result<bool> RowTransaction::insert(TreeId tree, std::string_view key, std::string_view value) {
+  if (lookup_observer_ != nullptr) TRY(lookup_observer_->handle_lookup(*this, tree, key));
   // A concurrent insertion of key sets a marker only when it is rolled back.
   validates_later_reads_ = true;
   return insert_key(tree, key, value, kFail);

@@ -28,6 +28,13 @@ class RowTransaction final : public Transaction {
     bool has_earlier_use = false;
   };
 
+  class LookupObserver {
+   public:
+    virtual ~LookupObserver() = default;
+    // Called before a row is read or inserted by key. May call try_replace_snapshot.
+    virtual Result<void> handle_lookup(RowTransaction& rows, TreeId tree, std::string_view key) = 0;
+  };
+
   // Requires an available writer. options is as for PageTransaction.
   RowTransaction(TransactionServices& services, ClientFiber& fiber,
                  const TransactionOptions& options);
@@ -38,6 +45,16 @@ class RowTransaction final : public Transaction {
   [[nodiscard]] bool can_advance_snapshot() const {
     return is_buffering_ && !options_.is_serializable && !has_barrier_ && altered_trees_.empty();
   }
+  void set_lookup_observer(LookupObserver& observer) { lookup_observer_ = &observer; }
+  // Returns whether a commit from now on to a leaf that it writes fails this transaction.
+  [[nodiscard]] bool has_page_checks() const {
+    return !options_.is_read_committed || has_tried_to_write_;
+  }
+  // Returns whether the first statement of the snapshot is running, and has only looked up keys.
+  [[nodiscard]] bool can_replace_snapshot();
+  // Continues at the newest snapshot, with the writer's pending commits, if that is the same as if
+  // the statement had started there. Requires the writer's lock.
+  Result<bool> try_replace_snapshot();
   std::unique_ptr<Transaction> copy_snapshot() override;
   Result<void> confirm_statement() override;
   // Also fails if an earlier statement has read stale data.
@@ -232,7 +249,10 @@ class RowTransaction final : public Transaction {
   std::shared_ptr<PageTransaction> pages_;
   // The snapshot at which the page checks start, if begin_query has replaced it in pages_.
   std::shared_ptr<PageTransaction> first_pages_;
-  // The last leaf that was found to be the same in both.
+  // Keeps the values valid that were returned before try_replace_snapshot.
+  std::shared_ptr<PageTransaction> replaced_pages_;
+  LookupObserver* lookup_observer_ = nullptr;
+  // The last leaf that was found to be the same in pages_ and first_pages_.
   PageId unchanged_leaf_ = PageId::kNone;
   std::optional<PageId> changed_leaf_;
 

@@ -88,6 +88,35 @@ Result<bool> RowTransaction::try_move_to(std::shared_ptr<PageTransaction> newer)
   return true;
 }
 
+bool RowTransaction::can_replace_snapshot() {
+  const auto is_range = [](const KeyRead& read) { return read.kind == KeyRead::Kind::kRange; };
+  return statement_count_ == 1 && can_advance_snapshot() && writes_.get_write_count() == 0 &&
+         isolated_keys_.empty() && !pages_->get_freshness().is_unconfirmed() &&
+         get_reads().size() <= kCheapMoveReadCount && std::ranges::none_of(get_reads(), is_range);
+}
+
+Result<bool> RowTransaction::try_replace_snapshot() {
+  TRY(fiber_.wait_until_available());
+  if (replaced_pages_ || !can_replace_snapshot()) return false;
+  TransactionOptions options = options_;
+  // The old snapshot has confirmed the transaction (W10).
+  options.is_strong = true;
+  options.includes_pending_commits = true;
+  auto newer =
+      std::make_shared<PageTransaction>(services_, fiber_, options, Visibility::kCommitted);
+  for (const KeyRead& read : get_reads()) {
+    if (!read.has_same_leaves(newer->get_view())) {
+      PROBE("txn.kept_snapshot_after_turn");
+      return false;
+    }
+  }
+  std::shared_ptr<PageTransaction> older = pages_;
+  if (!TRY(try_move_to(std::move(newer)))) return false;
+  PROBE("txn.replaced_snapshot_after_turn");
+  replaced_pages_ = std::move(older);
+  return true;
+}
+
 Result<bool> RowTransaction::advance_snapshot(bool may_move) {
   if (!follows_lock_) return !follows_write_;
   if (!may_move || !can_advance_snapshot()) return false;

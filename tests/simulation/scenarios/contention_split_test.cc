@@ -43,6 +43,18 @@ class ContentionSplitScenario : public Scenario {
     return losers.size();
   }
 
+  // Each client writes row_count consecutive rows, from its own on.
+  static ClientWrite make_transfer(std::size_t row_count, std::size_t round) {
+    return [=](Transaction& transaction, std::size_t client) -> Result<void> {
+      // With the value of its neighbour, a client would change fewer rows.
+      const std::string value = fmt::format("{}-{:02}", round, client);
+      for (std::size_t row = client; row < client + row_count; ++row) {
+        TRY(transaction.put(get_tree(), fmt::format("{:02}", row % kClientCount), value));
+      }
+      return {};
+    };
+  }
+
   void insert_client_rows() {
     commit(kWriterA, {.body = [](RecordingTransaction& recording) -> Result<void> {
              for (std::size_t client = 0; client < kClientCount; ++client) {
@@ -100,18 +112,19 @@ TEST_F(ContentionSplitScenario, LeavesAreMergedOnlyWhenNoLongerWritten) {
   EXPECT_GT(get_merge_count(), initial_merge_count);
 }
 
-TEST_F(ContentionSplitScenario, RowsWrittenTogetherStayOnOneLeaf) {
+TEST_F(ContentionSplitScenario, ManyRowsWrittenTogetherStayOnOneLeaf) {
   insert_client_rows();
-  std::size_t round = 0;
-  const ClientWrite transfer = [&](Transaction& transaction, std::size_t client) -> Result<void> {
-    // With the value of its neighbour, a client would change only one row.
-    const std::string value = fmt::format("{}-{:02}", round, client);
-    TRY(transaction.put(get_tree(), fmt::format("{:02}", client), value));
-    return transaction.put(get_tree(), fmt::format("{:02}", (client + 1) % kClientCount), value);
-  };
-  for (; round < 6; ++round) {
-    EXPECT_EQ(run_round(transfer), kClientCount - 1);
+  for (std::size_t round = 0; round < 6; ++round) {
+    EXPECT_EQ(run_round(make_transfer(/*row_count=*/5, round)), kClientCount - 1);
   }
+}
+
+TEST_F(ContentionSplitScenario, PairsOfInteractiveLosersAreSeparated) {
+  insert_client_rows();
+  for (std::size_t round = 0; round < 5; ++round) {
+    run_round(make_transfer(/*row_count=*/2, round));
+  }
+  EXPECT_LT(run_round(make_transfer(/*row_count=*/2, /*round=*/5)), kClientCount - 1);
 }
 
 }  // namespace

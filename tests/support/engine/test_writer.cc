@@ -66,6 +66,14 @@ class BlockingRunner final : public TransactionRunner {
     target_->release_unused_turn(dynamic_cast<BlockingTransaction&>(transaction).get_target());
   }
 
+  Result<void> begin_query(Transaction& transaction, std::uint64_t fingerprint,
+                           bool may_wait) override {
+    auto* const blocking = dynamic_cast<BlockingTransaction*>(&transaction);
+    Transaction& target = blocking == nullptr ? transaction : blocking->get_target();
+    return caller_.run_call([&] { return target_->begin_query(target, fingerprint, may_wait); });
+  }
+  void fix_snapshot() override { target_->fix_snapshot(); }
+
   Result<void> reserve_search(Transaction& transaction, std::uint64_t fingerprint) override {
     Transaction& target = dynamic_cast<BlockingTransaction&>(transaction).get_target();
     return caller_.run_call([&] { return target_->reserve_search(target, fingerprint); });
