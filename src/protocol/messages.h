@@ -393,6 +393,7 @@ struct CheckpointReport {
   Snapshot checkpointed;
   // The sender will not request these entries for a gap either (T4).
   Snapshot backfilled;
+  Snapshot applied;
   // E5
   bool are_pages_verified = false;
   // In ascending order.
@@ -519,6 +520,10 @@ struct MemberStatus {
   bool is_voting = false;
   bool is_serving_pages = false;
   bool accepts_appends = false;
+  // The incomplete_segments that it serves with a peer's help (T5).
+  std::vector<SegmentId> readable_segments;
+  // Asks large transactions to slow down.
+  bool has_lagging_peer = false;
 };
 
 // --- Routing around failed links ---

@@ -153,6 +153,18 @@ Snapshot ClusterProgress::get_entries_consumed_by_live_nodes() const {
   return consumed;
 }
 
+Snapshot ClusterProgress::get_entries_applied_by_followers(const Snapshot& dropped) const {
+  Snapshot applied = make_unbounded_snapshot();
+  for (const auto& [node, advance_tick] : advance_ticks_) {
+    const auto report = reports_.find(node);
+    if (report != reports_.end() && context_.get_tick_count() - advance_tick < kSilentNodeTicks &&
+        report->second.incomplete_segments.empty() && report->second.applied.includes(dropped)) {
+      applied.intersect(report->second.applied);
+    }
+  }
+  return applied;
+}
+
 Snapshot ClusterProgress::get_backfilled_entries() const {
   Snapshot backfilled = make_unbounded_snapshot();
   for (const NodeId node : std::views::join(context_.get_placement().get_node_classes())) {

@@ -24,6 +24,8 @@ class ClusterProgress {
   void handle_membership_change();
 
   void handle(NodeId sender, const CheckpointReport& report) {
+    if (reports_[sender].applied != report.applied)
+      advance_ticks_[sender] = context_.get_tick_count();
     reports_[sender] = report;
     report_ticks_[sender] = context_.get_tick_count();
     archive_holds_.merge_reports(report.archive_holds, context_.get_time());
@@ -51,6 +53,9 @@ class ClusterProgress {
   // Like get_consumed_entries, but ignores the nodes that have been silent for a few seconds,
   // unless they hold other groups than this node: a salvage from both would need the entries (R5).
   [[nodiscard]] Snapshot get_entries_consumed_by_live_nodes() const;
+  // Returns the entries that every node has applied, except for the nodes that have a gap, are
+  // behind `dropped`, or have applied nothing for a few seconds.
+  [[nodiscard]] Snapshot get_entries_applied_by_followers(const Snapshot& dropped) const;
   // Returns the entries that no replica or learner will read from the cold logs.
   [[nodiscard]] Snapshot get_backfilled_entries() const;
   // Returns the entries that each of nodes has checkpointed, gaps notwithstanding.
@@ -80,6 +85,8 @@ class ClusterProgress {
   std::map<NodeId, CheckpointReport> reports_;
   // When each node last reported, under any membership.
   std::map<NodeId, std::uint64_t> report_ticks_;
+  // When each node last reported further applied entries.
+  std::map<NodeId, std::uint64_t> advance_ticks_;
   std::map<NodeId, WriterReport> writers_;
   ArchiveHolds archive_holds_;
 };

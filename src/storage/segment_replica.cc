@@ -93,6 +93,15 @@ std::vector<SegmentId> SegmentReplica::get_incomplete_segments() const {
   return segments;
 }
 
+std::vector<SegmentId> SegmentReplica::list_readable_segments() const {
+  if (!is_voting() || !are_pages_trusted()) return {};
+  std::vector<SegmentId> segments = inventory_.get_segments();
+  std::erase_if(segments, [&](SegmentId segment) {
+    return inventory_.is_complete(segment) || gap_reader_.find_sources(segment).empty();
+  });
+  return segments;
+}
+
 bool SegmentReplica::has_checkpointed_recovery() const {
   const auto is_stored = [&](SegmentId segment) {
     return database_.get_checkpoint().is_complete(segment) || !is_replica(segment);
@@ -181,6 +190,7 @@ CheckpointReport SegmentReplica::make_report() const {
   CheckpointReport report{
       .checkpointed = get_checkpointed(),
       .backfilled = backfiller_.get_consumed_entries(database_.get_checkpoint()),
+      .applied = get_applied(),
       .are_pages_verified = legacy_check_.is_passed(),
       .archive_holds = progress_.get_archive_holds().create_reports(context_.get_time())};
   for (const SegmentId segment : get_incomplete_segments()) {

@@ -43,6 +43,8 @@ class SegmentReplica final : private LogConsumer {
 
   // Returns the stored segments that are not complete both in memory and on disk, or are damaged.
   [[nodiscard]] std::vector<SegmentId> get_incomplete_segments() const;
+  // See MemberStatus::readable_segments.
+  [[nodiscard]] std::vector<SegmentId> list_readable_segments() const;
   [[nodiscard]] std::uint64_t get_copied_bytes() const {
     return copier_.get_copied_bytes() + hot_page_copier_.get_copied_bytes() +
            repairer_.get_copied_bytes() + backfiller_.get_copied_bytes();

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "storage/repair/replica_lag.h"
+
 namespace quorate {
 namespace {
 
@@ -183,7 +185,10 @@ void StorageNode::tick() {
        .is_voting = status.is_voting,
        .is_serving_pages = status.is_serving_pages,
        .accepts_appends =
-           logs_.has_log_capacity() && !is_stalled(logs_.get_wal().get_write_start_time())});
+           logs_.has_log_capacity() && !is_stalled(logs_.get_wal().get_write_start_time()),
+       .readable_segments =
+           segments_ ? segments_->list_readable_segments() : std::vector<SegmentId>(),
+       .has_lagging_peer = has_lagging_peer(logs_, progress_, options_)});
 }
 
 bool StorageNode::is_wal_lost() const {

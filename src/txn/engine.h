@@ -70,6 +70,7 @@ class Engine final : public TransactionManager, private Writer::Observer {
   }
   void handle(NodeId sender, MemberStatus status) override {
     storage_monitor_.record_status(sender, status);
+    if (status.has_lagging_peer) services_.spills.record_replica_lag();
     if (status.free_space == FreeSpace::kBelowReserve)
       writer_.expire_snapshots(guaranteed_snapshot_age_);
     membership_controller_.handle(sender, std::move(status));

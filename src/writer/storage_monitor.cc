@@ -17,6 +17,9 @@ void StorageMonitor::record_status(NodeId sender, const MemberStatus& status) {
   // A damaged page fails only the transactions that read it.
   node.incomplete_segments =
       status.is_serving_pages ? std::vector<SegmentId>() : status.incomplete_segments;
+  std::erase_if(node.incomplete_segments, [&](SegmentId segment) {
+    return std::ranges::binary_search(status.readable_segments, segment);
+  });
 }
 
 template <typename Predicate>

@@ -15,6 +15,7 @@ namespace {
 // A page takes a few bytes in the directory, so this share of a scan's bytes usually covers more
 // pages than the scan reads.
 constexpr std::size_t kDirectoryShare = 128;
+constexpr std::size_t kSkippingDirectoryShare = 16;
 // A scan reads its whole range if that has at most this many times as many pages as have changed.
 constexpr std::size_t kMaxReadAmplification = 2;
 
@@ -120,9 +121,10 @@ std::string unlist_versions(std::string_view bucket, PageId page, PageVersion fi
 Result<PageScan> scan_checked_pages(KeyValueStore::Reader& reader, PageRange range,
                                     std::size_t byte_limit, const Snapshot& held,
                                     const std::optional<ChangeFilter>& filter) {
+  const bool skips_pages = filter && filter->is_listed;
   const StoredValues buckets =
       TRY(scan_values(reader, KeyKind::kBucket, {get_bucket(range.first).first, range.last},
-                      byte_limit / kDirectoryShare));
+                      byte_limit / (skips_pages ? kSkippingDirectoryShare : kDirectoryShare)));
   if (buckets.is_partial) {
     range.last = std::min(range.last, get_bucket(buckets.values.rbegin()->first).last);
   }
@@ -132,7 +134,6 @@ Result<PageScan> scan_checked_pages(KeyValueStore::Reader& reader, PageRange ran
   }
   normalize_runs(directory);
 
-  const bool skips_pages = filter && filter->is_listed;
   StoredValues histories =
       TRY(skips_pages ? read_changed_histories(reader, range, byte_limit, directory, filter->since)
                       : scan_values(reader, KeyKind::kPage, range, byte_limit));

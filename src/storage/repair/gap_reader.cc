@@ -1,7 +1,5 @@
 #include "storage/repair/gap_reader.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 
 #include "base/probe.h"
@@ -21,14 +19,19 @@ bool GapReader::covers_gaps(SegmentId segment, const Snapshot& held) const {
          });
 }
 
-bool GapReader::request_history(PageId page, HistoryHandler on_history) {
-  const SegmentId segment = get_segment(page);
-  absl::InlinedVector<NodeId, kReplicaCount> sources;
+std::vector<NodeId> GapReader::find_sources(SegmentId segment) const {
+  std::vector<NodeId> sources;
   for (const NodeId node : context_.get_placement().get_segment_replicas(segment)) {
     if (node == context_.get_self() || !progress_.has_recent_report(node)) continue;
-    if (progress_.is_complete(node, segment)) return false;
+    if (progress_.is_complete(node, segment)) return {};
     if (covers_gaps(segment, progress_.get_held(node, segment))) sources.push_back(node);
   }
+  return sources;
+}
+
+bool GapReader::request_history(PageId page, HistoryHandler on_history) {
+  const SegmentId segment = get_segment(page);
+  const std::vector<NodeId> sources = find_sources(segment);
   if (sources.empty() || requests_.size() == kMaxRequestCount) return false;
   const Nonce nonce = context_.get_loop().generate_random();
   requests_[nonce] = {segment, context_.get_tick_count() + kTimeoutTicks, std::move(on_history)};

@@ -17,7 +17,10 @@ class GapReader {
             const ClusterProgress& progress)
       : context_(context), inventory_(inventory), progress_(progress) {}
 
-  // Returns false if a complete replica can serve page, or no peer holds the entries of the gaps.
+  // Returns the peers that hold the entries of the gaps, or none if a complete replica answers.
+  [[nodiscard]] std::vector<NodeId> find_sources(SegmentId segment) const;
+
+  // Returns false if there is no source.
   // on_history gets a history with every version in the gaps as of that call. It is not called
   // after a failure, because the writer repeats its request.
   bool request_history(PageId page, HistoryHandler on_history);

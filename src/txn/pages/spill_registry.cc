@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "base/probe.h"
 #include "btree/merge.h"
+#include "txn/client_fiber.h"
 #include "txn/conflict_error.h"
 #include "txn/internal_records.h"
 #include "txn/internal_trees.h"
@@ -22,6 +23,8 @@ Result<void> free_pages(PageSource& source, std::span<const PageId> pages) {
   }
   return {};
 }
+// A slow replica must not stop large transactions. If this is not enough, it gets a gap.
+constexpr std::uint64_t kMaxLagWaitTicks = 50;
 
 }  // namespace
 
@@ -29,9 +32,26 @@ WriterEpoch SpillRegistry::get_writer_epoch() const {
   return {.slot = services_.writer.get_slot(), .epoch = services_.writer.get_epoch()};
 }
 
+void SpillRegistry::record_replica_lag() {
+  lag_end_tick_ = services_.writer.get_context().get_tick_count() + 2 * kTicksPerHeartbeat;
+}
+
+void SpillRegistry::wait_for_lagging_replicas() const {
+  Writer& writer = services_.writer;
+  const NodeContext& context = writer.get_context();
+  if (context.get_tick_count() >= lag_end_tick_) return;
+  PROBE("txn.waited_for_lagging_replica");
+  const std::uint64_t timeout_tick = context.get_tick_count() + kMaxLagWaitTicks;
+  ClientFiber(writer).wait_until(writer.get_progress_waiters(), [&] {
+    return context.get_tick_count() >= std::min(lag_end_tick_, timeout_tick);
+  });
+}
+
 Result<void> SpillRegistry::register_pages(TreeId commit_marker, const std::vector<PageId>& pages,
                                            std::uint64_t recovery_count) {
   open_commit_markers_.insert(commit_marker);
+  // A smaller list is that of a transaction which has spilled little so far.
+  if (pages.size() >= spill_page_count_) wait_for_lagging_replicas();
   return Runner(services_).run_prerequisite([&](PageTransaction& transaction) -> Result<void> {
     // F2: after a lost epoch, another process may have allocated the same ids for live pages.
     if (services_.writer.get_pipeline().get_recovery_count() != recovery_count) {

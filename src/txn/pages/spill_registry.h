@@ -27,9 +27,12 @@ class SpillRegistry {
   [[nodiscard]] std::size_t get_spill_page_count() const { return spill_page_count_; }
 
   // Lists pages, in a transaction of its own. Precedes their first spill. Fails unless the writer
-  // still has the recovery_count at which they were allocated.
+  // still has the recovery_count at which they were allocated. While a replica lags, it first waits
+  // for up to 1 s.
   Result<void> register_pages(TreeId commit_marker, const std::vector<PageId>& pages,
                               std::uint64_t recovery_count);
+
+  void record_replica_lag();
 
   // Declares that the transaction of commit marker has been submitted or will never be.
   void release_commit_marker(TreeId commit_marker) { open_commit_markers_.erase(commit_marker); }
@@ -39,6 +42,7 @@ class SpillRegistry {
   Result<bool> reclaim_pages(PageTransaction& transaction);
 
  private:
+  void wait_for_lagging_replicas() const;
   [[nodiscard]] WriterEpoch get_writer_epoch() const;
   [[nodiscard]] bool is_reclaimable(const SpillEntry& entry) const;
   Result<std::optional<SpillEntry>> find_reclaimable_entry(Transaction& transaction) const;
@@ -46,6 +50,7 @@ class SpillRegistry {
   TransactionServices& services_;
   std::size_t spill_page_count_;
   absl::flat_hash_set<TreeId> open_commit_markers_;
+  std::uint64_t lag_end_tick_ = 0;
 };
 
 }  // namespace quorate

@@ -71,6 +71,59 @@ TEST_F(LargeTransactionTest, CommitsAtomicallyAcrossAReplicaRestart) {
   EXPECT_EQ(count_rows(kWriterB), kRowCount);
 }
 
+class SlowReplicaTest : public LargeTransactionTest {
+ protected:
+  void adjust_options(ClusterOptions& options) override {
+    options.storage.log_retention_bytes = std::size_t{8} << 20U;
+    options.storage.min_cold_log_bytes = 0;
+    options.storage.checkpoint_interval = 100ms;
+    options.engine.spill_page_count = 64;
+  }
+
+  // Returns the duration of a load of 20 MB.
+  Duration run_load() {
+    const auto load = [](RecordingTransaction& recording) -> Result<void> {
+      Transaction& transaction = recording.get_transaction();
+      const TreeId tree = TRY(transaction.create_tree());
+      for (std::size_t row = 0; row < kRowCount; ++row) {
+        TRY(transaction.insert(tree, fmt::format("{:08}", row), make_value(row)));
+        if (row % 400 == 0) sleep_fiber(50ms);
+      }
+      return recording.write_register(kZ, {.row_tree = tree});
+    };
+    const Time start_time = get_time();
+    commit(kWriterA, make_interactive({.body = load}));
+    return get_time() - start_time;
+  }
+
+  const Nodes slow_node_ = select_storage({0});
+};
+
+TEST_F(SlowReplicaTest, LoadSlowsDownInsteadOfCausingAGap) {
+  drop<VoteRequest>(kAnyNode, slow_node_);
+  delay<FetchRequest>(slow_node_, kAnyNode, 100ms);
+  bool has_skipped = false;
+  const RuleId rule = add_rule<FetchReply>(kAnyNode, slow_node_, [&](const Envelope& envelope) {
+    const FetchReply& reply = *envelope.get_if<FetchReply>();
+    has_skipped |=
+        reply.skipped_through && reply.skipped_through->position.index >
+                                     get_storage_status(slow_node_.front()).applied[reply.slot];
+    return true;
+  });
+  run_load();
+  run_for(2s);
+  remove_rule(rule);
+  EXPECT_FALSE(has_skipped);
+}
+
+TEST_F(SlowReplicaTest, StoppedReplicaDelaysALoadOnlyBriefly) {
+  commit(kWriterA, plan_increment({kX}));
+  drop<VoteRequest>(kAnyNode, slow_node_);
+  drop<FetchRequest>(slow_node_, kAnyNode);
+  // The peers count the node for 3 s. Until its gap, the waits would take 12 s.
+  EXPECT_LT(run_load(), 7s);
+}
+
 TEST_F(LargeTransactionTest, PageIdsThatASecondProcessHasReusedAreNotFreed) {
   bool may_continue = false;
   const auto allocate_and_spill = [&](RecordingTransaction& recording) -> Result<void> {

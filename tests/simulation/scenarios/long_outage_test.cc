@@ -142,10 +142,10 @@ class TwoZonesWithGapsTest : public LongOutageTest {
       const PageRange pages = envelope.get_if<CopyPagesRequest>()->pages;
       return pages.first == pages.last;
     });
-    for (const Nodes& zone : {select_storage({0, 3}), select_storage({1, 4})}) {
-      commit_without(zone);
-      restart(zone);
-    }
+    commit_without(select_storage({0, 3}), {kX, kZ});
+    restart(select_storage({0, 3}));
+    commit_without(select_storage({1, 4}));
+    restart(select_storage({1, 4}));
     run_for(2s);
   }
 };
@@ -155,12 +155,14 @@ TEST_F(TwoZonesWithGapsTest, ReadsContinueWithoutACompleteReplica) {
   restart({kWriterC});
   run_for(1s);
   EXPECT_EQ(read_number(kWriterC, kX), 2 * kCommitCount);
+  EXPECT_EQ(read_number(kWriterC, kZ), kCommitCount);
   EXPECT_FALSE(get_storage_status(kReturningNode).is_serving_pages);
+  run_for(1s);
+  EXPECT_EQ(get_cluster().find_writer(kWriterC)->engine.get_status().commit_obstacle, std::nullopt);
 }
 
 TEST_F(TwoZonesWithGapsTest, HistoryFromASourceWithTheSameGapIsNotServed) {
-  crash(select_storage({2, 3, 5}));
-  restart(select_storage({3}));
+  crash(select_storage({2, 5}));
   drop<PageRequest>(kAnyNode, get_other_storage({kReturningNode}));
   // Node 3 answers in place of the chosen source, as if that had restarted from an older disk.
   add_rule<CopyPagesRequest>({kReturningNode}, kAnyNode, [this](const Envelope& envelope) {
@@ -173,7 +175,7 @@ TEST_F(TwoZonesWithGapsTest, HistoryFromASourceWithTheSameGapIsNotServed) {
   });
   restart({kWriterC});
   run_for(4s);
-  EXPECT_EQ(read_number(kWriterC, kX), std::nullopt);
+  EXPECT_EQ(read_number(kWriterC, kZ), std::nullopt);
 }
 
 class ManySegmentsTest : public LongOutageTest {
