@@ -74,8 +74,22 @@ load would take four hours, so that is the next thing to parallelize.
 - **The page cache.** `dd` wrote 187 MB/s to memory that these machines had not touched yet, and 636 MB/s
   afterwards. Page files are now dropped from the cache, which also makes their verification read the disk.
 
+## S3, and a restore from several machines
+
+| Question | Option | Verdict |
+|---|---|---|
+| Library | The AWS SDK | Its default credential chain asks the instance metadata service |
+| | libcurl's SigV4, with pugixml for listings | Chosen. Version 7.88 signs the query as given, and needs the payload's hash as a header |
+| Exclusion | A lock file on the local machine | Does not exclude a standby archiver elsewhere |
+| | A lease in the bucket, and conditional writes | Chosen (B12). It compares no wall clocks, and costs a `HEAD` per write |
+| Restore | Each node reads the bucket | Six times the downloads, and credentials on every node |
+| | `--parts N` | Chosen. The nodes record the finished parts, so the repository stays read-only. The first version took "all parts finished" for the start of the redo: after one node's restart, the repeated part made the five others start over |
+
+Both were tested on one machine, with SeaweedFS 4.18, and their speed was not measured.
+[Incremental backups](repair-speed.md) no longer read every page.
+
 ## Not built
 
-- An incremental backup reads every page. The version directory has no origins by which to skip ranges.
+- A backup from several machines. Each would need its own history check (B2), and a resumed backup could not reuse their files.
 - An interrupted restore starts over, as does a backup that was interrupted for long enough to cause a gap.
 - An archive could continue after a forced restart that discards nothing that it holds.

@@ -51,8 +51,7 @@ with more than six nodes. With 12, the slowest commit in the same test took 2.0 
 | A zone is away for 10 minutes at 3,000 commits/s, with 0.8 GB per node. Another node dies 2 s after its start | Not run | Longest gap between commits 148 ms. A peer's memory stayed at 284 to 360 MB. 903 MB missed, 1,075 MB read per node, complete after 12.6 s. All 1.97 million acknowledged commits were present |
 
 In the last run, eight processes saturated the four cores during the backfill, and the p99 rose to 3.2 s for 17 s.
-A backfill has one request in flight per log, but no rate limit, and does not yield to commits.
-A page copy still has one source and one request in flight.
+Backfills and page copies have since been made to [yield to commits](repair-speed.md).
 
 ## Reads while replicas catch up
 

@@ -39,6 +39,8 @@ struct RestoreOptions {
   ClusterStartOptions new_cluster;
   std::size_t connection_count = kDefaultConnectionCount;
   bool is_verify_only = false;
+  std::optional<std::uint32_t> part_number;
+  std::optional<std::uint32_t> part_count;
 };
 
 CLI::App& add_target_options(CLI::App& command, Target& target) {
@@ -92,6 +94,11 @@ Result<void> restore_local_cluster(const RestoreSource& source, ClusterStartOpti
 Result<void> restore_from_repository(RestoreOptions options) {
   client::install_interrupt_handler();
   configure_process("restore");
+  const RestorePart part{options.part_number.value_or(1) - 1, options.part_count.value_or(1)};
+  if (part.index >= part.count) {
+    return make_error(ErrorCode::kInvalidParameterValue, "--part {} exceeds --parts {}",
+                      part.index + 1, part.count);
+  }
   ProgressPrinter progress;
   const RestoreSource source =
       TRY(select_restore_source(Repository(options.repository), options.restore_target, progress));
@@ -106,7 +113,7 @@ Result<void> restore_from_repository(RestoreOptions options) {
     options.new_cluster.data_directory = options.target.data_directory;
     TRY(restore_local_cluster(source, options.new_cluster, progress));
   } else {
-    TRY(restore_volume(source, TRY(options.target.load_config()), progress));
+    TRY(restore_volume(source, TRY(options.target.load_config()), progress, part));
   }
   return point_check;
 }
@@ -166,6 +173,13 @@ void add_restore_command(CLI::App& application) {
   CLI::App& target = add_target_options(command, options->target);
   target.add_flag("--verify-only", options->is_verify_only, "Only check the backup");
   repository->excludes(target.get_option("--dsn"));
+  CLI::Option* const parts =
+      add_count_option(command, "--parts", options->part_count, 1, kMaxSegmentCount,
+                       "Number of machines that run this command together");
+  parts->needs(repository, target.get_option("--cluster-file"));
+  parts->needs(add_count_option(command, "--part", options->part_number, 1, kMaxSegmentCount,
+                                "This machine's number, from 1")
+                   ->needs(parts));
   CLI::App& creation = *command.add_option_group("New cluster");
   add_cluster_creation_options(creation, options->new_cluster);
   for (CLI::Option* option : creation.get_options()) {

@@ -113,13 +113,25 @@ using BackupReply = std::variant<std::monostate, VolumeDescription, EntriesBySlo
 
 // --- The steps of a restore, in order ---
 
-// Discards what an earlier restore has left.
-struct BeginRestore {};
+// One of the processes that send a backup. It sends the segments whose id modulo count is index.
+struct RestorePart {
+  std::uint32_t index = 0;
+  std::uint32_t count = 1;
+};
+
+// Discards what an earlier restore has left, unless that is some parts of the same backup.
+struct BeginRestore {
+  std::uint64_t backup_id = 0;
+  RestorePart part;
+};
 
 struct ImportPages {
   // In ascending order.
   std::vector<PageBlock> blocks;
 };
+
+// Follows the last page file of a part. Part 0 takes the further steps once all have finished.
+struct FinishPart {};
 
 // Ends the logs after these entries, whose records have all been imported. The node then computes
 // digests.
@@ -130,7 +142,7 @@ struct CloseLogs {
 // Makes the node restart as a storage node.
 struct FinishRestore {};
 
-using RestoreStep = std::variant<BeginRestore, ImportPages, CloseLogs, FinishRestore>;
+using RestoreStep = std::variant<BeginRestore, ImportPages, FinishPart, CloseLogs, FinishRestore>;
 
 struct RestoreRequest {
   // Random. A node that has lost or discarded a step refuses the later ones.

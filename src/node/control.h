@@ -51,6 +51,8 @@ struct NodeReport {
   std::optional<PageId> next_unchecked_page;
   // The answer to ControlRequest::cold_log_check.
   LogIndex cold_entry_count = 0;
+  // The indexes of the parts whose FinishPart the node awaits.
+  std::vector<std::uint32_t> unfinished_restore_parts;
   // The answer to ControlRequest::backup.
   BackupReply backup;
   // These tell the process from that of a copy of its cluster with the same addresses.

@@ -67,7 +67,8 @@ class RestoreService final : public NodeService, private MessageReceiver {
   }
 
   [[nodiscard]] NodeReport get_report() const override {
-    return {.detail = "waiting for `quorate restore` to finish"};
+    return {.detail = "waiting for `quorate restore` to finish",
+            .unfinished_restore_parts = list_unfinished_parts()};
   }
   [[nodiscard]] PageDatabase* find_page_database() override { return &database_; }
   [[nodiscard]] bool is_stale() const override { return is_stale_; }
@@ -86,22 +87,58 @@ class RestoreService final : public NodeService, private MessageReceiver {
     if (request.membership != placement_.get_id()) {
       return make_error(ErrorCode::kConfigFileError, "the node's cluster file lists other nodes");
     }
-    if (std::holds_alternative<BeginRestore>(request.step)) {
-      if (restore_id_ && restore_id_ != request.restore_id) {
-        // The next process starts with empty files, and the sender repeats its request.
-        is_stale_ = true;
-        Waiter().wait();
-      }
-      restore_id_ = request.restore_id;
+    if (const auto* const begin = std::get_if<BeginRestore>(&request.step)) {
+      TRY(register_part(request.restore_id, *begin));
     }
-    if (restore_id_ != request.restore_id) {
+    const auto part = std::ranges::find(parts_, request.restore_id, &PartState::restore_id);
+    if (part == parts_.end()) {
       return make_error(ErrorCode::kObjectNotInPrerequisiteState,
                         "the node has restarted, or another restore has begun");
     }
-    return std::visit([this](const auto& step) { return execute_step(step); }, request.step);
+    if (std::holds_alternative<FinishPart>(request.step)) {
+      part->is_finished = true;
+    } else if (part->is_finished) {
+      has_redo_ = true;
+    }
+    return std::visit([this](const auto& step) { return this->execute_step(step); }, request.step);
   }
 
  private:
+  struct PartState {
+    // Of the last process that has begun it.
+    std::uint64_t restore_id = 0;
+    bool is_finished = false;
+  };
+
+  [[nodiscard]] std::vector<std::uint32_t> list_unfinished_parts() const {
+    std::vector<std::uint32_t> indexes;
+    for (std::uint32_t index = 0; index < parts_.size(); ++index) {
+      if (!parts_[index].is_finished) indexes.push_back(index);
+    }
+    return indexes;
+  }
+
+  Result<void> register_part(std::uint64_t restore_id, const BeginRestore& step) {
+    const auto [index, count] = step.part;
+    if (index >= count || count > kMaxSegmentCount) {
+      return make_error(ErrorCode::kInvalidParameterValue, "invalid part index {} for count {}",
+                        index, count);
+    }
+    if (std::ranges::count(parts_, restore_id, &PartState::restore_id) > 0) return {};
+    // Page files can be imported twice, but the redo after the last part depends on --to-time.
+    const bool can_continue =
+        count > 1 && count == parts_.size() && step.backup_id == backup_id_ && !has_redo_;
+    if (is_stale_ || (!parts_.empty() && !can_continue)) {
+      // The next process starts with empty files, and the sender repeats its request.
+      is_stale_ = true;
+      Waiter().wait();
+    }
+    backup_id_ = step.backup_id;
+    parts_.resize(count);
+    parts_[index] = {.restore_id = restore_id};
+    return {};
+  }
+
   void handle_message(NodeId /*sender*/, std::string_view /*encoded*/) override {}
   void handle_disconnect(NodeId /*peer*/) override {}
 
@@ -122,6 +159,8 @@ class RestoreService final : public NodeService, private MessageReceiver {
                            /*is_redo=*/true, std::move(completion));
     });
   }
+
+  static Result<void> execute_step(const FinishPart& /*step*/) { return {}; }
 
   Result<void> execute_step(const CloseLogs& step) {
     const LogHeaders markers = create_close_markers(step.last_headers);
@@ -164,7 +203,10 @@ class RestoreService final : public NodeService, private MessageReceiver {
   std::unique_ptr<KeyValueStore> store_;
   WriteAheadLog wal_;
   PageDatabase database_;
-  std::optional<std::uint64_t> restore_id_;
+  std::uint64_t backup_id_ = 0;
+  std::vector<PartState> parts_;
+  // Part 0 has continued after the end of all parts.
+  bool has_redo_ = false;
   bool are_logs_closed_ = false;
   bool is_stale_ = false;
 };

@@ -9,6 +9,8 @@
 namespace quorate {
 namespace {
 
+constexpr std::uint64_t kPrefetchedFileCount = 16;
+
 // An archive whose state file was deleted may have continued from a copy that is older than start.
 bool is_descendant(const ArchiveState& start, const ArchiveState& state) {
   return start.volume == state.volume && start.end.file_count <= state.end.file_count &&
@@ -31,8 +33,21 @@ std::optional<UnixTime> LogReplay::find_first_queued_time() const {
   return first_time;
 }
 
-Result<LogFile> LogReplay::read_next_file() const {
-  return repository_.read_log_file(state_.volume, state_.end.file_count);
+Result<LogFile> LogReplay::read_next_file() {
+  if (!committed_file_count_) {
+    committed_file_count_ = repository_.read_state().value_or(state_).end.file_count;
+  }
+  const std::uint64_t next_number = state_.end.file_count;
+  const std::uint64_t end_number =
+      std::min(next_number + 1 + kPrefetchedFileCount, *committed_file_count_);
+  for (std::uint64_t number = next_number + 1; number < end_number; ++number) {
+    if (prefetched_files_.contains(number)) continue;
+    prefetched_files_[number] = std::async(std::launch::async, &Repository::read_log_file,
+                                           repository_, state_.volume, number);
+  }
+  auto prefetched = prefetched_files_.extract(next_number);
+  return prefetched ? prefetched.mapped().get()
+                    : repository_.read_log_file(state_.volume, next_number);
 }
 
 Result<void> LogReplay::queue_entries(const LogFile& file, EntriesBySlot entries) {

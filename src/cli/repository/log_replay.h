@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <deque>
+#include <future>
 
 #include "cli/repository/repository.h"
 
@@ -35,7 +36,7 @@ class LogReplay {
   [[nodiscard]] const Snapshot& get_taken() const { return taken_; }
   [[nodiscard]] std::optional<UnixTime> find_first_queued_time() const;
 
-  [[nodiscard]] Result<LogFile> read_next_file() const;
+  [[nodiscard]] Result<LogFile> read_next_file();
   // Requires the result of read_next_file, and its entries.
   Result<void> queue_entries(const LogFile& file, EntriesBySlot entries);
   // Of the entries whose dependencies are taken, returns the one with the earliest commit time.
@@ -46,6 +47,11 @@ class LogReplay {
   ArchiveState state_;
   Snapshot taken_;
   std::array<std::deque<ArchivedEntry>, kSlotCount> queues_;
+  // By file number. These hide the latency of a remote repository.
+  std::map<std::uint64_t, std::future<Result<LogFile>>> prefetched_files_;
+  // Only the files that the state file has committed are prefetched, because an archiver can
+  // replace a later one.
+  std::optional<std::uint64_t> committed_file_count_;
 };
 
 using EntryVisitor = absl::FunctionRef<Result<void>(Slot, const LogEntry&)>;

@@ -1,6 +1,9 @@
 #include "cli/repository/volume_restore.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <fmt/format.h>
+
+#include <set>
 
 #include "cli/cluster/verify.h"
 #include "cli/repository/restored_catalog.h"
@@ -17,6 +20,7 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration kStepTimeout = std::chrono::minutes(5);
 constexpr Duration kReconnectTimeout = std::chrono::seconds(30);
 constexpr Duration kReconnectDelay = std::chrono::milliseconds(50);
+constexpr Duration kPartPollInterval = std::chrono::milliseconds(250);
 constexpr std::size_t kRedoBatchBytes = std::size_t{32} << 20U;
 // Each thread holds several copies of a file for each of its replicas.
 constexpr std::size_t kMaxThreadCount = 16;
@@ -26,15 +30,19 @@ constexpr int kMaxDigestTryCount = 5;
 class VolumeRestore {
  public:
   VolumeRestore(const RestoreSource& source, const ClusterConfig& config, Credentials credentials,
-                ProgressPrinter& progress)
+                ProgressPrinter& progress, RestorePart part)
       : source_(source),
+        part_(part),
         config_(config),
         credentials_(std::move(credentials)),
         progress_(progress) {}
 
   Result<void> run() {
-    TRY(send_to_all_nodes(BeginRestore()));
+    TRY(send_to_all_nodes(BeginRestore{source_.chain.back().manifest.start.backup_id, part_}));
     TRY(for_each_segment("sent", std::bind_front(&VolumeRestore::send_page_files, this)));
+    TRY(send_to_all_nodes(FinishPart()));
+    if (part_.index > 0) return {};
+    TRY(wait_for_other_parts());
     TRY(send_redo());
     TRY(send_to_all_nodes(CloseLogs{source_.point.last_headers}));
     TRY(for_each_segment("verified", [this](SegmentId segment, const std::stop_token& /*stop*/) {
@@ -63,6 +71,19 @@ class VolumeRestore {
   // The revisions of each page.
   using Histories = absl::flat_hash_map<PageId, std::string>;
   using BlocksBySegment = std::map<SegmentId, std::vector<PageBlock>>;
+  // Of the parts that some node awaits, from 1.
+  using PartNumbers = std::set<std::uint32_t>;
+
+  Result<void> wait_for_other_parts() {
+    while (true) {
+      const PartNumbers unfinished = TRY(send_to_all_nodes(FinishPart()));
+      if (unfinished.empty()) return {};
+      progress_.print_line_if_due(
+          fmt::format("waiting for --part {}", fmt::join(unfinished, ", ")));
+      TRY(check_for_stop({}));
+      client_.sleep_for(kPartPollInterval);
+    }
+  }
 
   Result<void> for_each_segment(std::string_view action, SegmentTask task) {
     const auto describe = [&](std::uint32_t count) {
@@ -78,6 +99,7 @@ class VolumeRestore {
   }
 
   Result<void> send_page_files(SegmentId segment, const std::stop_token& stop) const {
+    if (segment % part_.count != part_.index) return {};
     ControlClient client(credentials_);
     return for_each_page_file(
         source_.chain, segment, [&](const Backup& backup, PageId first_page) -> Result<void> {
@@ -153,10 +175,11 @@ class VolumeRestore {
       }
       if (!step.blocks.empty()) calls.push_back(create_call(node, std::move(step)));
     }
-    return execute_calls(client, std::move(calls));
+    TRY(execute_calls(client, std::move(calls)));
+    return {};
   }
 
-  Result<void> send_to_all_nodes(const RestoreStep& step) {
+  Result<PartNumbers> send_to_all_nodes(const RestoreStep& step) {
     std::vector<ControlCall> calls;
     std::ranges::transform(nodes_, std::back_inserter(calls),
                            [&](const NodeConfig& node) { return create_call(node, step); });
@@ -168,25 +191,32 @@ class VolumeRestore {
   }
 
   // Repeats each call whose connection has failed.
-  static Result<void> execute_calls(ControlClient& client, std::vector<ControlCall> calls) {
+  static Result<PartNumbers> execute_calls(ControlClient& client, std::vector<ControlCall> calls) {
+    PartNumbers unfinished;
     for (std::optional<Clock::time_point> deadline;; client.sleep_for(kReconnectDelay)) {
       const std::vector<Result<NodeReport>> reports = client.call_nodes(calls, kStepTimeout);
       deadline = deadline.value_or(Clock::now() + kReconnectTimeout);
       std::vector<ControlCall> failed_calls;
       for (std::size_t index = 0; index < calls.size(); ++index) {
-        if (reports[index]) continue;
+        if (reports[index]) {
+          for (const std::uint32_t part_index : reports[index]->unfinished_restore_parts) {
+            unfinished.insert(part_index + 1);
+          }
+          continue;
+        }
         const Error& error = reports[index].error();
         if (is_refusal(error) || Clock::now() > deadline) {
           return make_error(error->code, "{}: {}", calls[index].node.name, error->message);
         }
         failed_calls.push_back(std::move(calls[index]));
       }
-      if (failed_calls.empty()) return {};
+      if (failed_calls.empty()) return unfinished;
       calls = std::move(failed_calls);
     }
   }
 
   const RestoreSource& source_;
+  const RestorePart part_;
   const ClusterConfig& config_;
   const Credentials credentials_;
   ProgressPrinter& progress_;
@@ -207,7 +237,7 @@ Result<void> check_segment_count(const RestoreSource& source, std::uint32_t segm
 }
 
 Result<void> restore_volume(const RestoreSource& source, const ClusterConfig& config,
-                            ProgressPrinter& progress) {
+                            ProgressPrinter& progress, RestorePart part) {
   // B6
   if (config.cluster_id == source.volume.cluster_id) {
     return make_error(ErrorCode::kInvalidParameterValue,
@@ -215,7 +245,7 @@ Result<void> restore_volume(const RestoreSource& source, const ClusterConfig& co
                       config.cluster_id);
   }
   TRY(check_segment_count(source, config.segment_count));
-  return VolumeRestore(source, config, TRY(load_control_credentials(config)), progress).run();
+  return VolumeRestore(source, config, TRY(load_control_credentials(config)), progress, part).run();
 }
 
 }  // namespace quorate
