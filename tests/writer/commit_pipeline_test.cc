@@ -44,6 +44,23 @@ class CommitPipelineTest : public testing::Test, private Network, private Commit
     return attempt;
   }
 
+  // Inserts key, which must be the lowest so far, into the newest version of the page.
+  AttemptRef submit_insertion(std::string_view key) {
+    const auto used_keys = std::make_shared<UsedKeys>();
+    used_keys->add_key(kPage, key);
+    WriteSet write_set{.start = start_, .used_keys = used_keys};
+    PageAccess write{.page = kPage, .tree = kPage, .image = create_empty_page()};
+    if (const UndecidedAccess* const newest = pipeline_.get_undecided().find_newest_write(kPage)) {
+      write_set.predecessors.push_back(newest->make_predecessor(kPage));
+      write.base_version = newest->page->base_version + 1;
+      write.image = newest->page->image;
+    }
+    write.base_image = write.image;
+    PageEditor(make_exclusive(write.image), write.redo).apply(InsertEntry{.key = key});
+    write_set.pages.push_back(std::move(write));
+    return pipeline_.try_submit(std::make_shared<Attempt>(std::move(write_set)));
+  }
+
   void accept_attempt(const Attempt& attempt, std::uint16_t replica_count) {
     for (std::uint16_t index = 0; index < replica_count; ++index) {
       pipeline_.handle(NodeId{index},
@@ -122,6 +139,30 @@ TEST_F(CommitPipelineTest, AcceptedAttemptWaitsForItsPredecessorAndAbortsWithIt)
   EXPECT_TRUE(second->is_voting());
   pipeline_.abort_attempt(*first, AbortCause::kInterrupted);
   EXPECT_EQ(second->get_abort_reason().cause, AbortCause::kPredecessorAborted);
+}
+
+TEST_F(CommitPipelineTest, OnlyASuccessorAboveTheFenceIsKept) {
+  const AttemptRef loser = submit_insertion("c");
+  const AttemptRef below_fence = submit_insertion("b");
+  pipeline_.create_fence(NodeId{0});
+  const AttemptRef above_fence = submit_insertion("a");
+  pipeline_.abort_attempt(*loser, AbortCause::kInterrupted);
+  EXPECT_TRUE(below_fence->is_aborted());
+  EXPECT_TRUE(above_fence->is_voting());
+  EXPECT_EQ(above_fence->pages.front().image->get_entry_count(), 1);
+}
+
+TEST_F(CommitPipelineTest, ExecutionThatReadAVersionBeforeItsRebuildIsRefused) {
+  const AttemptRef loser = submit_insertion("b");
+  submit_insertion("a");
+  const WriteSet write_set{
+      .start = start_,
+      .predecessors = {
+          pipeline_.get_undecided().find_newest_write(kPage)->make_predecessor(kPage)}};
+  EXPECT_FALSE(pipeline_.validate_write_set(write_set));
+  pipeline_.abort_attempt(*loser, AbortCause::kInterrupted);
+  EXPECT_TRUE(write_set.predecessors.front().is_voting());
+  EXPECT_TRUE(pipeline_.validate_write_set(write_set));
 }
 
 TEST_F(CommitPipelineTest, ForeignWriteAbortsAVotingAttempt) {
