@@ -6,6 +6,7 @@
 
 #include "base/probe.h"
 #include "writer/routing.h"
+#include "writer/streamed_entry.h"
 
 namespace quorate {
 namespace {
@@ -183,7 +184,7 @@ std::optional<std::vector<MutableAttemptRef>> LogAppender::complete_entry(LogEnt
   } else {
     send_queued_notices(kMaxNoticeDelay);
   }
-  context_.send(other_writers_, ChosenEntry{slot_, chosen});
+  context_.send(other_writers_, ChosenEntry{slot_, make_streamed_entry(chosen, attempts)});
   return attempts;
 }
 

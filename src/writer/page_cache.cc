@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "page/redo.h"
 #include "runtime/monitor.h"
+#include "writer/streamed_entry.h"
 
 namespace quorate {
 namespace {
@@ -76,6 +77,13 @@ void PageCache::unpin(PageId page) {
   if (--entry.pin_count == 0 && !entry.newest.image && drop_version(entry)) shard->erase(page);
 }
 
+void PageCache::release_image(PageId page) {
+  const auto hold = image_holds_.find(page);
+  if (--hold->second.count > 0) return;
+  if (hold->second.is_evicted) drop_image(page, *entries_.latch_shard(page));
+  image_holds_.erase(hold);
+}
+
 // Each loop depends on the loads of the one before, and its own cache misses overlap.
 void PageCache::prefetch(std::span<const Record> records) const {
   for (const Record& record : records) {
@@ -108,8 +116,10 @@ void PageCache::apply(const Record& record, EntryId origin, PageRef image) {
   PageEntry& entry = (*shard)[record.page];
   if (!entry.has_version) entry.newest.version = record.base_version;
   if (advance(record.page, entry, record, origin, std::move(image))) return;
-  spdlog::error("the redo of entry {} of log {} does not apply to page {:x}", origin.index,
-                origin.slot, fmt::underlying(record.page));
+  if (record.redo != kOmittedRedo) {
+    spdlog::error("the redo of entry {} of log {} does not apply to page {:x}", origin.index,
+                  origin.slot, fmt::underlying(record.page));
+  }
   policy_.remove_page(record.page);
   drop_image(record.page, *shard);
 }
@@ -215,6 +225,8 @@ void PageCache::clear() {
   image_bytes_ = 0;
   policy_.clear();
   old_versions_.take_unneeded(/*oldest_snapshot=*/nullptr, /*max_count=*/0);
+  image_holds_.clear();
+  evicted_hold_count_ = 0;
   loads_.clear();
 }
 
@@ -227,6 +239,12 @@ void PageCache::evict() {
   // The last page stays, even if it is larger than the capacity.
   while (is_overfull() && policy_.get_page_count() > 1) {
     const PageId page = policy_.evict_page(get_usage);
+    if (const auto hold = image_holds_.find(page); hold != image_holds_.end()) {
+      PROBE("cache.held_evicted_page");
+      hold->second.is_evicted = true;
+      ++evicted_hold_count_;
+      continue;
+    }
     PROBE("cache.evicted_page");
     drop_image(page, *entries_.latch_shard(page));
   }
@@ -235,6 +253,9 @@ void PageCache::evict() {
 }
 
 void PageCache::drop_image(PageId page, PageMap<PageEntry>& shard) {
+  if (const auto hold = image_holds_.find(page); hold != image_holds_.end()) {
+    if (std::exchange(hold->second.is_evicted, false)) --evicted_hold_count_;
+  }
   PageEntry& entry = *shard.find(page);
   entry.newest.image.reset();
   image_bytes_ -= std::exchange(entry.bytes, 0);

@@ -52,6 +52,11 @@ class PageCache {
   [[nodiscard]] bool is_pinned(PageId page) const;
   [[nodiscard]] std::uint64_t get_generation() const { return generation_; }
 
+  // Keeps the image of page cached once it has been loaded, beyond the capacity if necessary. Like
+  // pins, holds do not survive clear.
+  void hold_image(PageId page) { ++image_holds_[page].count; }
+  void release_image(PageId page);
+
   // Start loading what a lookup of page, or applying the records, will read.
   void prefetch(PageId page) const { entries_.prefetch(page); }
   void prefetch(std::span<const Record> records) const;
@@ -87,13 +92,21 @@ class PageCache {
     std::string redo;
   };
 
+  struct ImageHold {
+    std::uint32_t count = 0;
+    // The page has left policy_, and is cached only for its holders.
+    bool is_evicted = false;
+  };
+
   void set_image(PageId page, PageEntry& entry, PageRef image);
   // Requires the latch, and a page that has left policy_. The version stays if it is pinned.
   void drop_image(PageId page, PageMap<PageEntry>& shard);
   [[nodiscard]] bool should_keep_version(const PageEntry& entry, EntryId successor) const;
   // Returns false if the redo does not apply.
   bool advance(PageId page, PageEntry& entry, const Record& record, EntryId origin, PageRef image);
-  [[nodiscard]] bool is_overfull() const { return get_bytes() > capacity_pages_ * kPageBytes; }
+  [[nodiscard]] bool is_overfull() const {
+    return get_bytes() > (capacity_pages_ + evicted_hold_count_) * kPageBytes;
+  }
   void update_bytes(PageEntry& entry);
   void evict();
 
@@ -108,6 +121,8 @@ class PageCache {
   std::size_t image_bytes_ = 0;
   // Holds the pages that have an image.
   EvictionPolicy policy_{capacity_pages_};
+  absl::flat_hash_map<PageId, ImageHold> image_holds_;
+  std::size_t evicted_hold_count_ = 0;
   OldVersions old_versions_;
   // The new right links of pages in use, since the last adopt_new_siblings.
   std::vector<PageId> new_siblings_;

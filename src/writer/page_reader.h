@@ -108,6 +108,9 @@ class PageReader {
     return get_cache().find_version(page);
   }
   [[nodiscard]] std::size_t get_cache_bytes() const { return get_cache().get_bytes(); }
+  [[nodiscard]] std::uint64_t get_cache_generation() const { return get_cache().get_generation(); }
+  void hold_image(PageId page) { get_cache().hold_image(page); }
+  void release_image(PageId page) { get_cache().release_image(page); }
   [[nodiscard]] bool is_pinned(PageId page) const { return get_cache().is_pinned(page); }
   [[nodiscard]] PagePins create_pins() const {
     return {monitor_, cache_, get_cache().get_generation()};

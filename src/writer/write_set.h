@@ -82,6 +82,8 @@ struct WriteSet {
   std::vector<TreeId> altered_trees;
   // No transaction may read its pages before it commits.
   bool is_hidden = false;
+  // It writes only pages that nothing refers to yet. See streamed_entry.h.
+  bool is_spill = false;
   // Other writers are probably waiting for it, so its messages are not held back for batching.
   bool is_urgent = false;
   // Snapshots may include it before it commits (S8).

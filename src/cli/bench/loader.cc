@@ -15,6 +15,8 @@ namespace {
 constexpr auto kStatementTimeout = std::chrono::minutes(5);
 constexpr auto kSchemaChangeTimeout = std::chrono::hours(24);
 constexpr std::int64_t kBatchRowCount = 20'000;
+// Fills more than a leaf of any index.
+constexpr std::int64_t kLeadingRowCount = 1000;
 constexpr std::size_t kBatchBytes = 5'000'000;
 
 // Neighbouring ranges can share a page, so their batches can conflict.
@@ -63,8 +65,14 @@ class LoadProgress {
 Result<void> load_range(client::Connection& connection, const TableData& table, int region,
                         int connection_index, const LoadOptions& options, LoadProgress& progress) {
   const std::int64_t row_count = table.row_count + table.row_count_per_scale * options.scale;
-  const std::int64_t first_row = row_count * connection_index / options.connection_count;
-  const std::int64_t end_row = row_count * (connection_index + 1) / options.connection_count;
+  std::int64_t first_row = row_count * connection_index / options.connection_count;
+  std::int64_t end_row = row_count * (connection_index + 1) / options.connection_count;
+  // kSchema loads the leading rows of each range, so that the connections of kRows share no leaf.
+  // After a conflict they would take turns.
+  if (options.step) {
+    (options.step == LoadStep::kSchema ? end_row : first_row) =
+        std::min(first_row + kLeadingRowCount, end_row);
+  }
   const std::int64_t request_id = region * kRequestIdsPerClient + first_row;
   VariableGenerator generator(
       {.region_count = options.region_count, .region_id = region, .request_id = request_id},
@@ -87,20 +95,22 @@ Result<void> load_rows(const std::vector<std::string>& dsns, const Workload& wor
   const int own_count =
       (total_count + options.part_count - 1 - options.part_index) / options.part_count;
   LoadProgress progress;
-  return client::run_in_parallel(own_count, [&](int own_index) -> Result<void> {
-    const int index = options.part_index + own_index * options.part_count;
-    const int region = index / options.connection_count;
-    const int dsn_index = std::ssize(dsns) > options.region_count ? index : region;
-    client::Connection connection =
-        TRY(client::open_with_retries(dsns[dsn_index % dsns.size()], kStatementTimeout));
-    for (const TableData& table : workload.tables) {
-      if (region == 0 || table.is_regional) {
-        TRY(load_range(connection, table, region, index % options.connection_count, options,
-                       progress));
-      }
-    }
-    return {};
-  });
+  const int worker_count = options.step == LoadStep::kSchema ? 1 : own_count;
+  return client::run_on_workers(
+      worker_count, own_count, [&](int, std::int64_t own_index) -> Result<void> {
+        const int index = options.part_index + static_cast<int>(own_index) * options.part_count;
+        const int region = index / options.connection_count;
+        const int dsn_index = std::ssize(dsns) > options.region_count ? index : region;
+        client::Connection connection =
+            TRY(client::open_with_retries(dsns[dsn_index % dsns.size()], kStatementTimeout));
+        for (const TableData& table : workload.tables) {
+          if (region == 0 || table.is_regional) {
+            TRY(load_range(connection, table, region, index % options.connection_count, options,
+                           progress));
+          }
+        }
+        return {};
+      });
 }
 
 }  // namespace
@@ -119,7 +129,7 @@ Result<Ledger> load_database(const std::vector<std::string>& dsns, const LoadOpt
   }
   const auto has_step = [&](LoadStep step) { return options.step.value_or(step) == step; };
   if (has_step(LoadStep::kSchema)) TRY(change_schema(dsns.front(), workload.schema));
-  if (has_step(LoadStep::kRows)) TRY(load_rows(dsns, workload, options));
+  if (options.step != LoadStep::kConstraints) TRY(load_rows(dsns, workload, options));
   if (has_step(LoadStep::kConstraints)) TRY(change_schema(dsns.front(), workload.constraints));
   return Ledger{
       .scale = options.scale, .region_count = options.region_count, .features = options.features};

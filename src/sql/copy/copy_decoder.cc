@@ -48,10 +48,26 @@ Result<bool> CopyDecoder::read_row(std::span<Value> row) {
   return true;
 }
 
+void CopyDecoder::store_location(CopyLocation& location) const {
+  constexpr std::size_t kMaxCharacterBytes = 4;
+  location.line_number = reader_->get_line_number();
+  if (const std::optional<std::string_view> text = reader_->get_record_text()) {
+    // One more character shows format_excerpt that the text continues.
+    location.text = truncate_to_bytes(*text, kMaxExcerptBytes + kMaxCharacterBytes);
+  } else {
+    location.text.reset();
+  }
+}
+
 Failure CopyDecoder::locate_error(Error error) const {
+  return locate_error(std::move(error), {reader_->get_line_number(),
+                                         std::optional<std::string>(reader_->get_record_text())});
+}
+
+Failure CopyDecoder::locate_error(Error error, const CopyLocation& location) const {
   if (error->context.empty()) {
-    error->context = describe_line();
-    if (const auto text = reader_->get_record_text()) error->context += format_excerpt(*text);
+    error->context = describe_line(location.line_number);
+    if (location.text) error->context += format_excerpt(*location.text);
   }
   return Failure(std::move(error));
 }
@@ -89,7 +105,8 @@ Result<void> CopyDecoder::decode_record(Record record, std::span<Value> row) con
     Result<Value> value = decode_field(record[index], index);
     if (!value) {
       std::string& context = value.error()->context;
-      context = fmt::format("{}, column {}", describe_line(), layout_->column_names[index]);
+      context = fmt::format("{}, column {}", describe_line(reader_->get_line_number()),
+                            layout_->column_names[index]);
       if (reader_->get_record_text()) context += format_excerpt(record[index].value_or(""));
       return Failure(std::move(value.error()));
     }
@@ -134,8 +151,8 @@ Error CopyDecoder::explain_record(Error error, Record record) const {
   return error;
 }
 
-std::string CopyDecoder::describe_line() const {
-  return fmt::format("COPY {}, line {}", layout_->table_name, reader_->get_line_number());
+std::string CopyDecoder::describe_line(std::uint64_t line_number) const {
+  return fmt::format("COPY {}, line {}", layout_->table_name, line_number);
 }
 
 }  // namespace quorate

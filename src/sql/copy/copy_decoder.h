@@ -28,6 +28,13 @@ struct CopyLayout {
   }
 };
 
+// Where a row was in the input.
+struct CopyLocation {
+  std::uint64_t line_number = 0;
+  // The start of its text, unless it is binary or incomplete.
+  std::optional<std::string> text;
+};
+
 // Converts COPY input to rows of values. Each failure names its line, and its column if it has one.
 class CopyDecoder {
  public:
@@ -38,8 +45,11 @@ class CopyDecoder {
   // Fills row, which has one element for each column. Returns false at the end of the input.
   Result<bool> read_row(std::span<Value> row);
 
-  // Returns error with the line of the last row as its context.
-  [[nodiscard]] Failure locate_error(Error error) const;
+  // Sets location to that of the last row.
+  void store_location(CopyLocation& location) const;
+
+  // Returns error with location as its context.
+  [[nodiscard]] Failure locate_error(Error error, const CopyLocation& location) const;
 
  private:
   using Record = std::span<const CopyField>;
@@ -55,7 +65,8 @@ class CopyDecoder {
 
   // Returns error with a hint about the options that a record of this shape suggests.
   [[nodiscard]] Error explain_record(Error error, Record record) const;
-  [[nodiscard]] std::string describe_line() const;
+  [[nodiscard]] Failure locate_error(Error error) const;
+  [[nodiscard]] std::string describe_line(std::uint64_t line_number) const;
 
   const CopyOptions* options_;
   const CopyLayout* layout_;

@@ -9,6 +9,7 @@
 #include "sql/executor/execution.h"
 #include "sql/plan/privileges.h"
 #include "sql/planner/planner.h"
+#include "sql/table/row_lookahead.h"
 #include "sql/table/table_triggers.h"
 
 namespace quorate {
@@ -107,6 +108,20 @@ Result<void> plan_rows(const ast::CopyStatement& statement, StatementContext& co
   return {};
 }
 
+Result<RowLookahead> create_lookahead(const CopyPlan& plan, StatementContext& context) {
+  const TableSchema* table = plan.query->changed_tables.front();
+  std::vector<std::uint16_t> column_indexes;
+  column_indexes.reserve(plan.layout.column_names.size());
+  for (const std::string& name : plan.layout.column_names) {
+    column_indexes.push_back(std::ranges::find(table->columns, name, &ColumnSchema::name) -
+                             table->columns.begin());
+  }
+  RowLookahead lookahead(*table, std::move(column_indexes));
+  TRY(lookahead.add_foreign_keys(context));
+  lookahead.add_unique_keys();
+  return lookahead;
+}
+
 }  // namespace
 
 Result<CopyPlan> plan_copy(const ast::CopyStatement& statement, StatementContext& context) {
@@ -135,12 +150,19 @@ Result<std::uint64_t> execute_copy_from(const CopyPlan& plan, StatementContext& 
   TRY(TableTriggers(*plan.query->changed_tables.front(), TriggerEvent::kInsert)
           .begin_statement(context));
   Execution insert(plan.query);
-  std::vector<Value> row(plan.layout.column_types.size());
+  RowLookahead rows = TRY(create_lookahead(plan, context));
+  std::vector<CopyLocation> locations(RowLookahead::kMaxRowCount);
+  const auto read_row = [&](std::size_t row_index, std::vector<Value>& row) -> Result<bool> {
+    row.resize(plan.layout.column_types.size());
+    if (!TRY(decoder.read_row(row))) return false;
+    decoder.store_location(locations[row_index]);
+    return true;
+  };
   std::uint64_t row_count = 0;
-  while (TRY(decoder.read_row(row))) {
+  while (TRY(rows.advance(*context.transaction, read_row))) {
     const absl::Cleanup close_insert = [&insert] { insert.close(); };
-    if (Result<void> inserted = insert.open(context, row); !inserted) {
-      return decoder.locate_error(std::move(inserted.error()));
+    if (Result<void> inserted = insert.open(context, rows.get_row()); !inserted) {
+      return decoder.locate_error(std::move(inserted.error()), locations[rows.get_row_index()]);
     }
     row_count += insert.get_row_count();
     TRY(context.transaction->check_for_interrupt());

@@ -8,6 +8,7 @@
 #include "sql/spill/record_sorter.h"
 #include "sql/table/foreign_key.h"
 #include "sql/table/index_key.h"
+#include "sql/table/row_lookahead.h"
 #include "sql/table/row_validator.h"
 #include "sql/table/table_writer.h"
 
@@ -77,32 +78,68 @@ class OrderedRowWriter {
   std::string payload_;
 };
 
+// Decodes some columns of the rows in a ScanExtent.
+class RowScan {
+ public:
+  RowScan(StatementContext& context, const TableSchema& table,
+          std::span<const std::uint16_t> column_indexes, ReadMode mode, const ScanExtent& extent)
+      : context_(context),
+        column_count_(table.columns.size()),
+        decoder_(table, make_column_mask(table, column_indexes)),
+        cursor_(context.transaction->scan(table.get_clustered_index().tree,
+                                          {extent.first_key, extent.end_key},
+                                          ScanDirection::kForward, mode)),
+        remaining_row_count_(extent.row_limit) {}
+
+  Result<bool> read_row(std::vector<Value>& row) {
+    if (!TRY(cursor_->advance())) return false;
+    if (remaining_row_count_-- == 0) {
+      next_key_ = get_row_key();
+      return false;
+    }
+    row.resize(column_count_);
+    TRY(decoder_.decode_row(context_, {get_row_key(), cursor_->get_value()}, row));
+    return true;
+  }
+
+  [[nodiscard]] std::string_view get_row_key() const { return cursor_->get_key(); }
+  // Requires that read_row has returned false.
+  [[nodiscard]] const NextKey& get_next_key() const { return next_key_; }
+
+ private:
+  StatementContext& context_;
+  std::size_t column_count_;
+  RowDecoder decoder_;
+  std::unique_ptr<Cursor> cursor_;
+  std::size_t remaining_row_count_;
+  NextKey next_key_;
+};
+
 }  // namespace
 
 Result<NextKey> scan_table(StatementContext& context, const TableSchema& table,
                            std::span<const std::uint16_t> column_indexes, ReadMode mode,
                            RowVisitor visit, const ScanExtent& extent) {
-  const RowDecoder decoder(table, make_column_mask(table, column_indexes));
-  const std::unique_ptr<Cursor> cursor =
-      context.transaction->scan(table.get_clustered_index().tree,
-                                {extent.first_key, extent.end_key}, ScanDirection::kForward, mode);
-  std::vector<Value> row;
-  for (std::size_t row_count = 0; TRY(cursor->advance()); ++row_count) {
-    if (row_count == extent.row_limit) return std::string(cursor->get_key());
-    row.resize(table.columns.size());
-    TRY(decoder.decode_row(context, {cursor->get_key(), cursor->get_value()}, row));
-    TRY(visit(cursor->get_key(), row));
+  RowScan scan(context, table, column_indexes, mode, extent);
+  for (std::vector<Value> row; TRY(scan.read_row(row));) {
+    TRY(visit(scan.get_row_key(), row));
   }
-  return std::nullopt;
+  return scan.get_next_key();
 }
 
 Result<NextKey> validate_table(StatementContext& context, const TableSchema& table, ReadMode mode,
                                ReadMode parent_mode, const ScanExtent& extent) {
   const RowValidator validator = TRY(RowValidator::create(context, table));
-  const auto visit = [&](std::string_view, std::vector<Value>& row) {
-    return validator.validate_row(context, row, parent_mode);
+  RowLookahead rows(table);
+  TRY(rows.add_foreign_keys(context));
+  RowScan scan(context, table, validator.get_column_indexes(), mode, extent);
+  const auto read_row = [&](std::size_t /*row_index*/, std::vector<Value>& row) {
+    return scan.read_row(row);
   };
-  return scan_table(context, table, validator.get_column_indexes(), mode, visit, extent);
+  while (TRY(rows.advance(*context.transaction, read_row))) {
+    TRY(validator.validate_row(context, rows.get_row(), parent_mode));
+  }
+  return scan.get_next_key();
 }
 
 Result<NextKey> validate_rows(StatementContext& context, const TableSchema& table,

@@ -5,6 +5,7 @@
 #include "sql/executor/row_modifier.h"
 #include "sql/executor/write_queue.h"
 #include "sql/table/referenced_keys.h"
+#include "sql/table/row_lookahead.h"
 
 namespace quorate::executor {
 namespace {
@@ -31,6 +32,9 @@ class ModifyOperator final : public Operator {
 
   Result<bool> advance() override {
     Frame& frame = get_frame();
+    if (++advance_count_ > kRowsBeforeLookahead && can_look_ahead()) [[unlikely]] {
+      return insert_with_lookahead();
+    }
     while (TRY(get_input().advance())) {
       StoredRow old_row;
       if (modify_.kind != Kind::kInsert) {
@@ -45,11 +49,46 @@ class ModifyOperator final : public Operator {
   }
 
  private:
-  void release_resources() override { queue_.clear(); }
+  static constexpr std::size_t kRowsBeforeLookahead = 8;
+
+  void release_resources() override {
+    queue_.clear();
+    advance_count_ = 0;
+    lookahead_.reset();
+  }
+
+  // Nothing may be evaluated between an insertion and the computation of the next row.
+  [[nodiscard]] bool can_look_ahead() {
+    const Plan& plan = get_frame().plan;
+    return modify_.kind == Kind::kInsert && !modify_.is_deferred && !plan.returns_rows &&
+           plan.common_tables.empty() && !plan.calls_volatile_routine &&
+           !plan.fires_before_triggers;
+  }
+
+  Result<bool> insert_with_lookahead() {
+    Frame& frame = get_frame();
+    if (!lookahead_) {
+      lookahead_ = std::make_unique<RowLookahead>(*modify_.table);
+      TRY(lookahead_->add_foreign_keys(*frame.context));
+      lookahead_->add_unique_keys();
+    }
+    const auto read_row = [&](std::size_t /*row_index*/, std::vector<Value>& row) -> Result<bool> {
+      if (!TRY(get_input().advance())) return false;
+      TRY(modifier_.prepare_row({}));
+      const Row values = modifier_.get_new_row();
+      row.assign(values.begin(), values.end());
+      return true;
+    };
+    if (!TRY(lookahead_->advance(*frame.context->transaction, read_row))) return false;
+    std::ranges::copy(lookahead_->get_row(), modifier_.get_new_row().begin());
+    return modifier_.write_row({});
+  }
 
   const plan::Modify& modify_;
   WriteQueue queue_;
   RowModifier modifier_;
+  std::size_t advance_count_ = 0;
+  std::unique_ptr<RowLookahead> lookahead_;
 };
 
 class UpsertOperator final : public Operator {

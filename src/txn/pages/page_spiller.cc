@@ -10,6 +10,8 @@ namespace quorate {
 namespace {
 
 constexpr std::size_t kPagesPerSpillAttempt = 256;
+// With one, a transaction would store 1 MiB in two round trips.
+constexpr std::size_t kMaxPendingSpillCount = 4;
 // Filled leaves are spilled this many times as often as other pages, which may change again.
 constexpr std::size_t kFilledLeafSpillRate = 16;
 
@@ -138,24 +140,33 @@ Result<void> PageSpiller::register_pages(PageSource& source, const std::vector<P
 Result<void> PageSpiller::submit_pages(std::span<PageAccess> pages) {
   PROBE("txn.spilled_pages");
   WriteSet write_set;
+  write_set.is_spill = true;
   for (PageAccess& access : pages) {
-    // Each byte is sent to every replica twice, and to every writer.
+    // Each byte is sent to every replica twice.
     compress_redo(access.redo);
     write_set.pages.push_back(std::move(access));
   }
   const MonitorScope lock = writer_.acquire_lock();
-  TRY(wait_for_spill());
+  if (pending_spills_.size() == kMaxPendingSpillCount) TRY(wait_for_oldest_spill());
   if (writer_.get_pipeline().get_recovery_count() != recovery_count_)
     return view_.request_restart();
   write_set.start = writer_.get_pipeline().get_execution_start();
-  pending_spill_ =
-      writer_.get_pipeline().try_submit(std::make_shared<Attempt>(std::move(write_set)));
+  pending_spills_.push_back(
+      writer_.get_pipeline().try_submit(std::make_shared<Attempt>(std::move(write_set))));
   return {};
 }
 
 Result<void> PageSpiller::wait_for_spill() {
-  const AttemptRef attempt = std::exchange(pending_spill_, nullptr);
-  if (!attempt) return {};
+  Result<void> result;
+  while (!pending_spills_.empty()) {
+    if (Result<void> outcome = wait_for_oldest_spill(); result) result = std::move(outcome);
+  }
+  return result;
+}
+
+Result<void> PageSpiller::wait_for_oldest_spill() {
+  const AttemptRef attempt = std::move(pending_spills_.front());
+  pending_spills_.erase(pending_spills_.begin());
   fiber_.wait_until(attempt->get_waiters(), [&] { return attempt->has_result(); });
   if (attempt->is_committed()) return {};
   has_lost_pages_ = true;

@@ -44,7 +44,7 @@ class PageSpiller {
   // Spills the pages that savepoints have retained, if there are many. Requires that none is left.
   Result<void> spill_retained_pages(PageSource& source);
 
-  // Suspends until the last spill has a result. Fails unless it has committed.
+  // Suspends until every spill has a result. Fails unless all have committed.
   Result<void> wait_for_spill();
 
   // Requires a private page that is not in the write buffer.
@@ -68,6 +68,7 @@ class PageSpiller {
   Result<void> spill_pages(PageSource& source, absl::FunctionRef<bool(PageId)> is_selected);
   Result<void> register_pages(PageSource& source, const std::vector<PageAccess>& pages);
   Result<void> submit_pages(std::span<PageAccess> pages);
+  Result<void> wait_for_oldest_spill();
 
   Writer& writer_;
   ClientFiber& fiber_;
@@ -88,8 +89,8 @@ class PageSpiller {
   std::size_t last_allocation_count_ = 0;
   // Recorded since the last spill.
   absl::flat_hash_set<PageId> filled_leaves_;
-  // The spill that is being committed while the execution continues.
-  AttemptRef pending_spill_;
+  // The spills that are being committed while the execution continues, oldest first.
+  std::vector<AttemptRef> pending_spills_;
   bool may_spill_ = true;
   bool has_spilled_ = false;
   bool has_lost_pages_ = false;

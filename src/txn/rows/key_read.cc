@@ -40,8 +40,10 @@ Result<std::optional<std::string>> KeyRead::find_changed_key(ReadView& view, Rea
   const ReadView::PointRead first_read(view, key);
   const ReadView::PointRead later_read(later_view, key);
   const ReadView::KeyUse key_use(later_view, tree, key);
-  const EntryPosition before = TRY(find_position(view, tree, key));
   const EntryPosition after = TRY(find_position(later_view, tree, key));
+  // An insertion found key absent, so its old leaf, which may need a fetch, is not read again.
+  if (is_written && kind == Kind::kPresence && !after.has_key(key)) return std::nullopt;
+  const EntryPosition before = TRY(find_position(view, tree, key));
   const bool existed = before.has_key(key);
   if (existed != after.has_key(key)) return key;
   if (existed && kind != Kind::kPresence &&

@@ -57,7 +57,7 @@ Result<void> RowPlacer::load_leaves() {
     const TreeId tree = writes_[index]->tree;
     keys.push_back(writes_[index]->key);
     if (index + 1 < writes_.size() && writes_[index + 1]->tree == tree) continue;
-    TRY(view_.load_leaves(tree, keys));
+    TRY(held_leaves_.load_leaves(view_, tree, keys));
     keys.clear();
   }
   return {};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "txn/pages/held_leaves.h"
 #include "txn/rows/row_transaction.h"
 
 namespace quorate {
@@ -81,6 +82,7 @@ class RowPlacer {
   RowTransaction& transaction_;
   ReadView& view_;
   std::vector<const RowBuffer::Write*> writes_;
+  HeldLeaves held_leaves_{services_.writer.get_reader()};
   std::optional<Conflict> conflict_;
   // The current placement has the schema version of the transaction, which saves taking the lock.
   bool has_same_schema_ = false;

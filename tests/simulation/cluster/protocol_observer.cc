@@ -5,6 +5,7 @@
 #include "protocol/clock_step.h"
 #include "storage/record_filter.h"
 #include "tests/simulation/cluster/simulated_cluster.h"
+#include "writer/streamed_entry.h"
 
 namespace quorate::simulation {
 
@@ -17,7 +18,7 @@ void ProtocolObserver::observe(const Envelope& envelope) {
   } else if (const auto* commit = envelope.get_if<CommitNotice>()) {
     record_chosen(commit->slot, commit->position);
   } else if (const auto* streamed = envelope.get_if<ChosenEntry>()) {
-    check_copy(streamed->slot, streamed->entry);
+    check_copy(streamed->slot, restore_omitted_redo(streamed->slot, streamed->entry));
     record_chosen(streamed->slot, streamed->entry.header.position);
   } else if (const auto* fetched = envelope.get_if<FetchReply>()) {
     if (fetched->skipped_through) record_chosen(fetched->slot, fetched->skipped_through->position);
@@ -85,6 +86,28 @@ void ProtocolObserver::record_append(NodeId sender, const AppendRequest& request
   } else {
     appended[position] = {sender, request.previous, request.entry};
   }
+}
+
+LogEntry ProtocolObserver::restore_omitted_redo(Slot slot, const LogEntry& entry) const {
+  const auto original = logs_.at(slot).appended.find(entry.header.position);
+  if (original == logs_.at(slot).appended.end() ||
+      original->second.entry.attempts == entry.attempts)
+    return entry;
+  std::map<std::pair<PageId, PageVersion>, std::string_view> redo_by_version;
+  for_each_record_batch(original->second.entry.attempts, [&](std::span<const Record> records) {
+    for (const Record& record : records) {
+      redo_by_version[{record.page, record.base_version}] = record.redo;
+    }
+  });
+  LogEntry restored{.header = entry.header};
+  for_each_attempt(entry.attempts, [&](AttemptRecords& attempt) {
+    for (Record& record : attempt.records) {
+      if (record.redo == kOmittedRedo)
+        record.redo = redo_by_version.at({record.page, record.base_version});
+    }
+    encode_to(restored.attempts, attempt);
+  });
+  return restored;
 }
 
 void ProtocolObserver::check_copy(Slot slot, const LogEntry& entry, bool may_omit_segments) const {

@@ -57,6 +57,7 @@ class ProtocolObserver {
 
   void record_append(NodeId sender, const AppendRequest& request);
   void check_copy(Slot slot, const LogEntry& entry, bool may_omit_segments = false) const;
+  [[nodiscard]] LogEntry restore_omitted_redo(Slot slot, const LogEntry& entry) const;
   void record_chosen(Slot slot, LogPosition position);
   void add_chosen_entry(Slot slot, const LogEntry& entry);
   void record_fate(Slot slot, AttemptId attempt, bool is_chosen);

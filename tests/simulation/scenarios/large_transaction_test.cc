@@ -57,7 +57,11 @@ class LargeTransactionTest : public Scenario {
 
   void wait_for_early_commit() {
     wait_for_message<ChosenEntry>({kWriterA}, [](const ChosenEntry& chosen) {
-      return chosen.entry.attempts.size() > kRowBytes * 100;
+      std::size_t page_count = 0;
+      for_each_attempt(chosen.entry.attempts, [&](const AttemptRecords& attempt) {
+        page_count += attempt.records.size();
+      });
+      return 3 * page_count > 100;
     });
   }
 };
@@ -122,6 +126,18 @@ TEST_F(SlowReplicaTest, StoppedReplicaDelaysALoadOnlyBriefly) {
   drop<FetchRequest>(slow_node_, kAnyNode);
   // The peers count the node for 3 s. Until its gap, the waits would take 12 s.
   EXPECT_LT(run_load(), 7s);
+}
+
+TEST_F(LargeTransactionTest, OtherWritersDoNotReceiveItsSpilledPages) {
+  std::size_t streamed_bytes = 0;
+  const RuleId rule = add_rule<ChosenEntry>({kWriterA}, {kWriterB}, [&](const Envelope& envelope) {
+    streamed_bytes += envelope.get_if<ChosenEntry>()->entry.attempts.size();
+    return true;
+  });
+  commit(kWriterA, plan_bulk_load());
+  EXPECT_EQ(count_rows(kWriterB), kRowCount);
+  remove_rule(rule);
+  EXPECT_LT(streamed_bytes, kRowCount * kRowBytes / 10);
 }
 
 TEST_F(LargeTransactionTest, PageIdsThatASecondProcessHasReusedAreNotFreed) {

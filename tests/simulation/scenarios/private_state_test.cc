@@ -119,9 +119,9 @@ INSTANTIATE_TEST_SUITE_P(Release, SavepointSpillTest, testing::Bool());
 TEST_P(SavepointSpillTest, PagesOfEarlierSavepointsAreSpilled) {
   const TreeId tree = get_tree(0);
   std::size_t max_entry_bytes = 0;
-  const RuleId rule = add_rule<ChosenEntry>({kWriterA}, kAnyNode, [&](const Envelope& envelope) {
+  const RuleId rule = add_rule<AppendRequest>({kWriterA}, kAnyNode, [&](const Envelope& envelope) {
     max_entry_bytes =
-        std::max(max_entry_bytes, envelope.get_if<ChosenEntry>()->entry.attempts.size());
+        std::max(max_entry_bytes, envelope.get_if<AppendRequest>()->entry.attempts.size());
     return true;
   });
   commit(kWriterA, make_interactive({.body = [&](RecordingTransaction& recording) -> Result<void> {
