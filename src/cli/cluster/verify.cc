@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <mutex>
 
 #include "cli/client/maintenance_session.h"
 #include "cli/client/parallel.h"
@@ -84,14 +85,30 @@ Result<void> check_storage_nodes_answer(const ClusterStatus& status) {
   return {};
 }
 
-// Takes a snapshot for segment alone. Starts over if its writer has stopped or a replica has moved.
+// The snapshot at which segments are compared, which moves on when its writer stops. Thread-safe.
+class SharedSnapshot {
+ public:
+  explicit SharedSnapshot(PinnedSnapshot pinned) : pinned_(std::move(pinned)) {}
+
+  Result<Snapshot> renew_if_lost(const ClusterConfig& config) {
+    const std::scoped_lock lock(mutex_);
+    if (!pinned_.connection.execute("SELECT 1")) pinned_ = TRY(pin_snapshot_on_any_writer(config));
+    return pinned_.snapshot;
+  }
+
+ private:
+  std::mutex mutex_;
+  PinnedSnapshot pinned_;
+};
+
+// Starts over if the snapshot was lost or a replica has moved.
 Result<NamesByDigest> digest_current_replicas(const ClusterConfig& config, Placement placement,
-                                              SegmentId segment) {
+                                              SharedSnapshot& pinned, SegmentId segment) {
   while (true) {
-    PinnedSnapshot pinned = TRY(pin_snapshot_on_any_writer(config));
-    Result<NamesByDigest> digests = digest_replicas(config, placement, pinned.snapshot, segment);
+    const Snapshot snapshot = TRY(pinned.renew_if_lost(config));
+    Result<NamesByDigest> digests = digest_replicas(config, placement, snapshot, segment);
     if (digests && digests->size() == 1) return digests;
-    if (!pinned.connection.execute("ROLLBACK")) continue;
+    if (TRY(pinned.renew_if_lost(config)) != snapshot) continue;
     if (digests) return digests;
     const ReplicaGroup scanned = placement.get_membership().groups.at(segment);
     placement = Placement(TRY(get_membership(TRY(query_nodes(config, kCallTimeout)))));
@@ -132,12 +149,12 @@ Result<NamesByDigest> digest_replicas(const ClusterConfig& config, const Placeme
 }
 
 Result<void> verify_replicas(const ClusterConfig& config) {
-  TRY(pin_snapshot_on_any_writer(config));
+  SharedSnapshot pinned(TRY(pin_snapshot_on_any_writer(config)));
   const Placement placement(TRY(get_membership(TRY(query_nodes(config, kCallTimeout)))));
   std::atomic<std::uint32_t> different_count = 0;
   const auto verify_segment = [&](int /*worker_index*/, std::int64_t segment) -> Result<void> {
     const auto names_by_digest =
-        TRY(digest_current_replicas(config, placement, static_cast<SegmentId>(segment)));
+        TRY(digest_current_replicas(config, placement, pinned, static_cast<SegmentId>(segment)));
     std::string lines;
     for (const auto& [digest, names] : names_by_digest) {
       lines += fmt::format("segment {}: {} pages, digest {:016x} on {}\n", segment,
