@@ -26,4 +26,4 @@ image that replaces updates. Comparing the row's value there was rejected, becau
 ## Test
 
 `RowLockHolderTest.FollowsItsRowThroughABulkInsertInRandomOrder`.
-`tests/known_issues/bulk_change_fails_other_lock_holders.py` shows what remains.
+[Row stamps](../decisions/row-stamps.md) fixed the rest.

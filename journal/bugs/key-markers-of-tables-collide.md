@@ -27,4 +27,4 @@ transactions leaves the markers of one tree.
 
 ## Test
 
-`KeyMarkerTest`
+`StampConflictTest`

@@ -41,5 +41,5 @@ pages, fails the holders of that leaf's other rows.
 
 ## Test
 
-`RowLockHolderTest`, `SkipLockedTest`, `EntryTrackingTest`, `ThreadTest.RebasedLockFailsTheHolderOfANamedLock`
+`RowLockHolderTest`, `SkipLockedTest`, `EntryStampTest`, `ThreadTest.RebasedLockFailsTheHolderOfANamedLock`
 and `tests/regressions/skip_locked_holder_ignores_plain_row_lock.py`.

@@ -36,9 +36,7 @@ Result<bool> merge_children(PageSource& source, const PageHandle& parent, std::s
                             .right_sibling = moved.get_right_sibling(),
                             .high_key = moved.get_high_key()});
   for (std::size_t index = 0; index < moved.get_entry_count(); ++index) {
-    editor.apply(InsertEntry{.index = static_cast<std::uint16_t>(left_count + index),
-                             .key = moved.get_key(index),
-                             .value = moved.get_value(index)});
+    editor.apply(make_entry_copy(left_count + index, moved, index));
   }
   free_page(source, std::move(right));
   source.edit_page(parent).apply(EraseEntry{.index = static_cast<std::uint16_t>(right_index)});

@@ -107,6 +107,18 @@ std::optional<std::string_view> find_value(const Page& leaf, std::string_view ke
   return leaf.get_value(index);
 }
 
+std::optional<EntryStamp> find_stamp(const Page& leaf, std::string_view key) {
+  const std::size_t index = leaf.find_lower_bound(key);
+  if (index == leaf.get_entry_count() || leaf.get_key(index) != key) return std::nullopt;
+  return leaf.get_stamp(index);
+}
+
+bool has_same_entry(const Page& leaf, const Page& other, std::string_view key) {
+  const std::optional<std::string_view> value = find_value(leaf, key);
+  return value == find_value(other, key) &&
+         (!value || find_stamp(leaf, key) == find_stamp(other, key));
+}
+
 std::size_t find_child_index(const Page& page, std::string_view key) {
   return choose_child(page, page.find_lower_bound(key), {.key = key});
 }

@@ -29,6 +29,9 @@ struct EntryPosition {
 };
 
 std::optional<std::string_view> find_value(const Page& leaf, std::string_view key);
+std::optional<EntryStamp> find_stamp(const Page& leaf, std::string_view key);
+// Returns whether key is absent from both leaves, or has the same value and stamp in both.
+bool has_same_entry(const Page& leaf, const Page& other, std::string_view key);
 
 // Both require an internal page.
 std::size_t find_child_index(const Page& page, std::string_view key);

@@ -37,14 +37,15 @@ std::optional<InsertEntry> plan_insertion(const Page& leaf, std::string_view key
 // Inserts as many of the first entries into one leaf as it can take, and returns their number.
 Result<std::size_t> insert_into_leaf(PageSource& source, PageId id,
                                      std::span<const std::string_view> keys,
-                                     std::span<const std::string_view> values) {
+                                     std::span<const std::string_view> values,
+                                     std::string_view new_stamp) {
   PageHandle leaf = TRY(source.read_page(id));
   std::optional<InsertEntry> insertion = plan_insertion(*leaf.image, keys[0], values[0]);
   if (!insertion) return 0;
   PageEditor editor = source.edit_page(std::move(leaf));
   std::size_t entry_count = 0;
   while (insertion) {
-    editor.apply(*insertion);
+    editor.apply(make_insertion({insertion->index, insertion->key, insertion->value, new_stamp}));
     if (++entry_count == keys.size()) break;
     insertion = plan_insertion(editor.get_page(), keys[entry_count], values[entry_count]);
   }
@@ -53,12 +54,12 @@ Result<std::size_t> insert_into_leaf(PageSource& source, PageId id,
 
 Result<void> store_run(PageSource& source, TreeId tree, LeafRun run,
                        std::span<const std::string_view> keys,
-                       std::span<const std::string_view> values) {
+                       std::span<const std::string_view> values, std::string_view new_stamp) {
   for (std::size_t index = run.begin_index; index < run.end_index; ++index) {
     index += TRY(insert_into_leaf(source, run.leaf, keys.first(run.end_index).subspan(index),
-                                  values.subspan(index)));
+                                  values.subspan(index), new_stamp));
     if (index == run.end_index) break;
-    TRY(store_entry(source, tree, keys[index], values[index], OnExistingKey::kReplace));
+    TRY(store_entry(source, tree, keys[index], values[index], OnExistingKey::kReplace, new_stamp));
     run.leaf = source.get_leaf_hint(tree);
   }
   return {};
@@ -74,7 +75,8 @@ bool can_append(const Page& leaf, std::string_view key, std::string_view value) 
 
 Result<void> store_sorted_entries(PageSource& source, TreeId tree,
                                   std::span<const std::string_view> keys,
-                                  std::span<const std::string_view> values) {
+                                  std::span<const std::string_view> values,
+                                  std::string_view new_stamp) {
   absl::InlinedVector<PageId, 64> leaves;
   absl::InlinedVector<LeafRun, 64> runs;
   TRY(visit_leaves(source, tree, keys, [&](PageId leaf, std::size_t end_index) {
@@ -83,7 +85,7 @@ Result<void> store_sorted_entries(PageSource& source, TreeId tree,
   }));
   source.prefetch_pages(leaves);
   for (const LeafRun& run : runs) {
-    TRY(store_run(source, tree, run, keys, values));
+    TRY(store_run(source, tree, run, keys, values, new_stamp));
   }
   return {};
 }

@@ -12,7 +12,8 @@ namespace quorate {
 // check_entry_size.
 Result<void> store_sorted_entries(PageSource& source, TreeId tree,
                                   std::span<const std::string_view> keys,
-                                  std::span<const std::string_view> values);
+                                  std::span<const std::string_view> values,
+                                  std::string_view new_stamp = {});
 
 // Like store_sorted_entries, but keeps a tenth of each leaf free for later insertions. Fails with
 // kInternalError unless the keys are above every key of tree.

@@ -77,9 +77,7 @@ PageId copy_entries(PageSource& source, const Page& original, std::size_t begin,
   editor.apply(FormatPage{
       .level = original.get_level(), .right_sibling = right_sibling, .high_key = high_key});
   for (std::size_t index = begin; index < end; ++index) {
-    editor.apply(InsertEntry{.index = static_cast<std::uint16_t>(index - begin),
-                             .key = original.get_key(index),
-                             .value = original.get_value(index)});
+    editor.apply(make_entry_copy(index - begin, original, index));
   }
   return id;
 }

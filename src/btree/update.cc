@@ -23,7 +23,7 @@ PatchValue make_patch(std::uint16_t index, std::string_view old_value, std::stri
 
 Result<bool> store_at_level(PageSource& source, TreeId tree, std::uint8_t level,
                             std::string_view key, std::string_view value,
-                            OnExistingKey on_existing_key) {
+                            OnExistingKey on_existing_key, std::string_view new_stamp) {
   while (true) {
     EntryPosition position = TRY(find_position(source, tree, key, level));
     PageHandle& page = position.page;
@@ -31,10 +31,11 @@ Result<bool> store_at_level(PageSource& source, TreeId tree, std::uint8_t level,
     const auto index = static_cast<std::uint16_t>(position.index);
     const bool exists = position.has_key(key);
     if (exists && on_existing_key == OnExistingKey::kKeep) return false;
-    // The patch of an empty value would be that of a lock (see entry_tracking.h).
-    if (exists && !value.empty() && image.get_value(index).size() == value.size()) {
+    if (exists && image.get_value(index).size() == value.size()) {
       const PatchValue patch = make_patch(index, image.get_value(index), value);
-      source.edit_page(std::move(page)).apply(patch);
+      PageEditor editor = source.edit_page(std::move(page));
+      editor.apply(patch);
+      if (!new_stamp.empty()) editor.apply(RecordUse{index, EntryUse::kWrite});
       return false;
     }
     const std::size_t room = image.get_free_bytes() + (exists ? image.get_entry_bytes(index) : 0);
@@ -42,9 +43,15 @@ Result<bool> store_at_level(PageSource& source, TreeId tree, std::uint8_t level,
       split_for_insertion(source, tree, std::move(page), key);
       continue;
     }
+    std::string written_stamp;
+    if (exists) {
+      EntryStamp stamp = image.get_stamp(index);
+      stamp.record_use(EntryUse::kWrite);
+      written_stamp = encode_stamp(stamp);
+    }
     PageEditor editor = source.edit_page(std::move(page));
     if (exists) editor.apply(EraseEntry{.index = index});
-    editor.apply(InsertEntry{.index = index, .key = key, .value = value});
+    editor.apply(make_insertion({index, key, value, exists ? written_stamp : new_stamp}));
     return !exists;
   }
 }
@@ -65,9 +72,10 @@ Result<void> check_entry_size(std::string_view key, std::string_view value) {
 }
 
 Result<bool> store_entry(PageSource& source, TreeId tree, std::string_view key,
-                         std::string_view value, OnExistingKey on_existing_key) {
+                         std::string_view value, OnExistingKey on_existing_key,
+                         std::string_view new_stamp) {
   TRY(check_entry_size(key, value));
-  return store_at_level(source, tree, 0, key, value, on_existing_key);
+  return store_at_level(source, tree, 0, key, value, on_existing_key, new_stamp);
 }
 
 Result<bool> erase_entry(PageSource& source, TreeId tree, std::string_view key) {
@@ -82,7 +90,7 @@ Result<bool> erase_entry(PageSource& source, TreeId tree, std::string_view key) 
 
 Result<void> post_separator(PageSource& source, const Separator& separator) {
   TRY(store_at_level(source, separator.tree, separator.level + 1, separator.key,
-                     encode(separator.page), OnExistingKey::kKeep));
+                     encode(separator.page), OnExistingKey::kKeep, /*new_stamp=*/{}));
   return {};
 }
 

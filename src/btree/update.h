@@ -12,9 +12,10 @@ enum class OnExistingKey : std::uint8_t { kKeep, kReplace };
 Result<void> check_entry_size(std::string_view key, std::string_view value);
 
 // Checks the size of an entry and stores it, splitting pages as needed. Returns whether key was
-// absent.
+// absent. Unless new_stamp is empty, a new entry gets it, and a replaced one records the write.
 Result<bool> store_entry(PageSource& source, TreeId tree, std::string_view key,
-                         std::string_view value, OnExistingKey on_existing_key);
+                         std::string_view value, OnExistingKey on_existing_key,
+                         std::string_view new_stamp = {});
 
 // Returns whether key was present.
 Result<bool> erase_entry(PageSource& source, TreeId tree, std::string_view key);

@@ -20,9 +20,17 @@ class OperationConverter {
       : base_(base), entry_count_(base.get_entry_count()) {}
 
   std::optional<PageOperation> operator()(const InsertEntry& operation) {
+    return (*this)(InsertStampedEntry{operation.index, operation.key, operation.value, {}});
+  }
+
+  std::optional<PageOperation> operator()(const RecordUse& operation) {
+    return RecordKeyUse{get_key(operation.index), operation.use};
+  }
+
+  std::optional<PageOperation> operator()(const InsertStampedEntry& operation) {
     shifts_.push_back({operation.index, operation.key});
     ++entry_count_;
-    return InsertKey{operation.key, operation.value};
+    return InsertKey{operation.key, operation.value, operation.encoded_stamp};
   }
 
   std::optional<PageOperation> operator()(const EraseEntry& operation) {

@@ -8,11 +8,14 @@
 namespace quorate {
 namespace {
 
-// Holds any page.
-constexpr std::size_t kHeapBytes = kPageBytes;
-static_assert(kHeapBytes >= sizeof(CellHeap) + Page::kCapacity);
+// Holds any page without stamps. Larger heaps grow by the allocator's size classes.
+constexpr std::size_t kMinHeapBytes = kPageBytes;
+constexpr std::size_t kHeapStepBytes = kPageBytes / 4;
+constexpr std::size_t kMaxHeapBytes = UINT16_MAX;
+static_assert(kMinHeapBytes >= sizeof(CellHeap) + Page::kCapacity);
 // For a page that has used up a heap. Even a full one then takes several updates per copy.
-constexpr std::size_t kUpdatedHeapBytes = kHeapBytes + kHeapBytes / 4;
+constexpr std::size_t kMinUpdatedHeapBytes = kMinHeapBytes + kHeapStepBytes;
+constexpr std::size_t kMinSpareBytes = 1024;
 
 constexpr std::size_t kPrefetchedCellBytes = 256;
 
@@ -91,20 +94,44 @@ void Page::set_prefix(std::string_view first_key, std::string_view second_key) {
 }
 
 std::optional<std::uint16_t> Page::try_append_cell(Cell cell) {
-  const CellHeader header{.key_bytes = static_cast<std::uint16_t>(cell.key.size()),
-                          .value_bytes = static_cast<std::uint16_t>(cell.value.size())};
-  const std::optional<std::uint16_t> offset =
-      heap_->try_allocate(sizeof(header) + cell.key.size() + cell.value.size());
+  const CellHeader header{.key_bytes = static_cast<std::uint32_t>(cell.key.size()),
+                          .stamp_bytes = static_cast<std::uint32_t>(cell.stamp.size()),
+                          .value_bytes = static_cast<std::uint32_t>(cell.value.size())};
+  const std::optional<std::uint16_t> offset = heap_->try_allocate(cell.get_bytes());
   if (!offset) return std::nullopt;
-  char* const address = heap_->get_address(*offset);
+  char* address = heap_->get_address(*offset);
   std::memcpy(address, &header, sizeof(header));
-  std::ranges::copy(cell.value, std::ranges::copy(cell.key, address + sizeof(header)).out);
+  address = std::ranges::copy(cell.key, address + sizeof(header)).out;
+  std::ranges::copy(cell.stamp, std::ranges::copy(cell.value, address).out);
   return offset;
 }
 
-void Page::replace_heap(std::size_t allocation_bytes, std::string_view high_key) {
+std::uint16_t Page::append_cell(Cell cell) {
+  std::optional<std::uint16_t> offset = try_append_cell(cell);
+  if (!offset) {
+    const boost::intrusive_ptr<CellHeap> old_heap = heap_;
+    replace_heap(cell.get_bytes(), get_high_key());
+    offset = try_append_cell(cell);
+  }
+  CHECK(offset);
+  return *offset;
+}
+
+void Page::replace_heap(std::size_t spare_bytes, std::string_view high_key) {
+  // The most memory goes to empty entries with the longest stamps, one of which is being replaced.
+  static_assert(sizeof(CellHeap) +
+                    (kCapacity / kEntryOverhead + 1) * (sizeof(CellHeader) + kMaxStampBytes) <=
+                kMaxHeapBytes);
   prefetch();
-  boost::intrusive_ptr<CellHeap> heap = CellHeap::create(allocation_bytes);
+  std::size_t heap_bytes = sizeof(CellHeap) + high_key.size();
+  for (const EntrySlot& slot : slots_) {
+    heap_bytes += read_cell(slot.offset).get_bytes();
+  }
+  heap_bytes = spare_bytes == 0 ? std::max(heap_bytes, kMinHeapBytes)
+                                : std::max(heap_bytes + std::max(spare_bytes, kMinSpareBytes),
+                                           kMinUpdatedHeapBytes);
+  boost::intrusive_ptr<CellHeap> heap = CellHeap::create(
+      std::min((heap_bytes + kHeapStepBytes - 1) / kHeapStepBytes * kHeapStepBytes, kMaxHeapBytes));
   std::size_t end_offset = heap->get_end_offset();
   const auto append = [&](const char* source, std::size_t byte_count) {
     std::copy_n(source, byte_count, heap->get_address(end_offset));
@@ -115,9 +142,8 @@ void Page::replace_heap(std::size_t allocation_bytes, std::string_view high_key)
   used_bytes_ = high_key.size();
   for (EntrySlot& slot : slots_) {
     const Cell cell = read_cell(slot.offset);
-    const std::size_t entry_bytes = cell.key.size() + cell.value.size();
-    slot.offset = append(heap_->get_address(slot.offset), sizeof(CellHeader) + entry_bytes);
-    used_bytes_ += kEntryOverhead + entry_bytes;
+    slot.offset = append(heap_->get_address(slot.offset), cell.get_bytes());
+    used_bytes_ += kEntryOverhead + cell.key.size() + cell.value.size();
   }
   heap->set_end_offset(end_offset);
   heap_ = std::move(heap);
@@ -129,21 +155,16 @@ void Page::format(std::uint8_t level, PageId right_sibling, std::string_view hig
   has_pure_split_mark_ = false;
 }
 
-void Page::insert_entry(std::size_t index, std::string_view key, std::string_view value) {
-  std::optional<std::uint16_t> offset = try_append_cell({key, value});
-  if (!offset) {
-    // key and value may point into it.
-    const boost::intrusive_ptr<CellHeap> old_heap = heap_;
-    replace_heap(kUpdatedHeapBytes, get_high_key());
-    offset = try_append_cell({key, value});
-  }
-  CHECK(offset);
+void Page::insert_entry(std::size_t index, std::string_view key, std::string_view value,
+                        std::string_view encoded_stamp) {
+  const std::uint16_t offset = append_cell({key, value, encoded_stamp});
+  key = read_cell(offset).key;
   if (slots_.empty()) {
     set_prefix(key, key);
   } else if (!key.starts_with(get_prefix())) {
     set_prefix(get_prefix(), key);
   }
-  slots_.insert(slots_.nth(index), EntrySlot{.offset = *offset, .head = get_key_head(key)});
+  slots_.insert(slots_.nth(index), EntrySlot{.offset = offset, .head = get_key_head(key)});
   used_bytes_ += kEntryOverhead + key.size() + value.size();
   newest_index_ = index;
 }
@@ -163,18 +184,32 @@ void Page::patch_value(std::size_t index, std::size_t offset, std::string_view b
     if (const std::optional<std::uint16_t> copy_offset = try_append_cell(read_cell(slot.offset))) {
       slot.offset = *copy_offset;
     } else {
-      replace_heap(kUpdatedHeapBytes, get_high_key());
+      replace_heap(kMinSpareBytes, get_high_key());
     }
   }
   const std::size_t value_offset = slot.offset + sizeof(CellHeader) + get_key(index).size();
   std::ranges::copy(bytes, heap_->get_address(value_offset + offset));
 }
 
+void Page::record_use(std::size_t index, EntryUse use) {
+  const std::uint16_t offset = slots_[index].offset;
+  const Cell cell = read_cell(offset);
+  EntryStamp stamp = decode_stamp(cell.stamp);
+  stamp.record_use(use);
+  const std::string encoded_stamp = encode_stamp(stamp);
+  if (encoded_stamp.size() != cell.stamp.size() || heap_->is_shared(offset)) {
+    slots_[index].offset = append_cell({cell.key, cell.value, encoded_stamp});
+  } else {
+    std::ranges::copy(encoded_stamp,
+                      heap_->get_address(offset + cell.get_bytes() - cell.stamp.size()));
+  }
+}
+
 void Page::truncate(std::size_t entry_count, PageId right_sibling, std::string_view high_key) {
   has_pure_split_mark_ = right_sibling == right_sibling_;
   right_sibling_ = right_sibling;
   slots_.resize(entry_count);
-  replace_heap(kHeapBytes, high_key);
+  replace_heap(/*spare_bytes=*/0, high_key);
   newest_index_ = entry_count == 0 ? kNoIndex : entry_count - 1;
   if (entry_count > 0) set_prefix(get_key(0), get_key(entry_count - 1));
 }

@@ -10,6 +10,7 @@
 
 #include "base/prefetch.h"
 #include "page/cell_heap.h"
+#include "page/entry_stamp.h"
 #include "page/page_id.h"
 
 namespace quorate {
@@ -57,6 +58,14 @@ class Page : public boost::intrusive_ref_counter<Page, PageReferenceCounter> {
     return read_cell(slots_[index].offset).value;
   }
 
+  // A stamp takes no share of kCapacity, so recording a use never needs a split.
+  [[nodiscard]] std::string_view get_encoded_stamp(std::size_t index) const {
+    return read_cell(slots_[index].offset).stamp;
+  }
+  [[nodiscard]] EntryStamp get_stamp(std::size_t index) const {
+    return decode_stamp(get_encoded_stamp(index));
+  }
+
   // Returns the share of kCapacity that an entry takes.
   [[nodiscard]] std::size_t get_entry_bytes(std::size_t index) const {
     return kEntryOverhead + get_key(index).size() + get_value(index).size();
@@ -95,9 +104,11 @@ class Page : public boost::intrusive_ref_counter<Page, PageReferenceCounter> {
   // may point into this page. They invalidate its keys and values. Call them through apply_redo.
 
   void format(std::uint8_t level, PageId right_sibling, std::string_view high_key);
-  void insert_entry(std::size_t index, std::string_view key, std::string_view value);
+  void insert_entry(std::size_t index, std::string_view key, std::string_view value,
+                    std::string_view encoded_stamp = {});
   void erase_entry(std::size_t index);
   void patch_value(std::size_t index, std::size_t offset, std::string_view bytes);
+  void record_use(std::size_t index, EntryUse use);
 
   // Keeps the first entry_count entries and replaces the link.
   void truncate(std::size_t entry_count, PageId right_sibling, std::string_view high_key);
@@ -109,15 +120,21 @@ class Page : public boost::intrusive_ref_counter<Page, PageReferenceCounter> {
     std::uint16_t head;
   };
 
-  // Followed by the key and the value.
+  // Followed by the key, the value and the stamp.
   struct CellHeader {
-    std::uint16_t key_bytes = 0;
-    std::uint16_t value_bytes = 0;
+    std::uint32_t key_bytes : 13 = 0;
+    std::uint32_t stamp_bytes : 6 = 0;
+    std::uint32_t value_bytes : 13 = 0;
   };
 
   struct Cell {
     std::string_view key;
     std::string_view value;
+    std::string_view stamp;
+
+    [[nodiscard]] std::size_t get_bytes() const {
+      return sizeof(CellHeader) + key.size() + value.size() + stamp.size();
+    }
   };
 
   // Makes a Page 512 bytes.
@@ -131,7 +148,10 @@ class Page : public boost::intrusive_ref_counter<Page, PageReferenceCounter> {
     CellHeader header;
     std::memcpy(&header, cell, sizeof(header));
     const char* const key = cell + sizeof(header);
-    return {{key, header.key_bytes}, {key + header.key_bytes, header.value_bytes}};
+    const char* const value = key + header.key_bytes;
+    return {{key, header.key_bytes},
+            {value, header.value_bytes},
+            {value + header.value_bytes, header.stamp_bytes}};
   }
 
   [[nodiscard]] std::string_view get_prefix() const { return {prefix_.data(), prefix_bytes_}; }
@@ -145,9 +165,12 @@ class Page : public boost::intrusive_ref_counter<Page, PageReferenceCounter> {
 
   // Returns the offset of the new cell, unless the heap is full.
   std::optional<std::uint16_t> try_append_cell(Cell cell);
+  // Replaces a full heap. cell may point into it.
+  std::uint16_t append_cell(Cell cell);
 
-  // Copies the cells to an unshared heap, in key order, leaving out those of other versions.
-  void replace_heap(std::size_t allocation_bytes, std::string_view high_key);
+  // Copies the cells to an unshared heap, in key order, leaving out those of other versions. It
+  // has room for at least spare_bytes more.
+  void replace_heap(std::size_t spare_bytes, std::string_view high_key);
 
   std::uint16_t used_bytes_ = 0;
   std::uint16_t high_key_offset_ = 0;

@@ -10,6 +10,8 @@
 namespace quorate {
 namespace {
 
+constexpr std::size_t kTypicalStampBytes = 8;
+
 // Each overload returns false if the operation does not fit the page.
 
 bool apply_operation(Page& page, const FormatPage& operation) {
@@ -18,10 +20,25 @@ bool apply_operation(Page& page, const FormatPage& operation) {
   return true;
 }
 
-bool apply_operation(Page& page, const InsertEntry& operation) {
+bool apply_operation(Page& page, const InsertStampedEntry& operation) {
   const std::size_t bytes = Page::kEntryOverhead + operation.key.size() + operation.value.size();
-  if (operation.index > page.get_entry_count() || bytes > page.get_free_bytes()) return false;
-  page.insert_entry(operation.index, operation.key, operation.value);
+  if (operation.index > page.get_entry_count() || bytes > page.get_free_bytes() ||
+      operation.encoded_stamp.size() > kMaxStampBytes) {
+    return false;
+  }
+  page.insert_entry(operation.index, operation.key, operation.value, operation.encoded_stamp);
+  return true;
+}
+
+bool apply_operation(Page& page, const InsertEntry& operation) {
+  return apply_operation(page,
+                         InsertStampedEntry{operation.index, operation.key, operation.value, {}});
+}
+
+bool apply_operation(Page& page, const RecordUse& operation) {
+  if (operation.index >= page.get_entry_count() || operation.use > EntryUse::kSharedLeafVersion)
+    return false;
+  page.record_use(operation.index, operation.use);
   return true;
 }
 
@@ -70,7 +87,8 @@ bool has_key_at(const Page& page, std::size_t index, std::string_view key) {
 bool apply_operation(Page& page, const InsertKey& operation) {
   const std::uint16_t index = find_index(page, operation.key);
   return !has_key_at(page, index, operation.key) &&
-         apply_operation(page, InsertEntry{index, operation.key, operation.value});
+         apply_operation(page, InsertStampedEntry{index, operation.key, operation.value,
+                                                  operation.encoded_stamp});
 }
 
 bool apply_operation(Page& page, const EraseKey& operation) {
@@ -82,6 +100,12 @@ bool apply_operation(Page& page, const PatchKey& operation) {
   const std::uint16_t index = find_index(page, operation.key);
   return has_key_at(page, index, operation.key) &&
          apply_operation(page, PatchValue{index, operation.offset, operation.bytes});
+}
+
+bool apply_operation(Page& page, const RecordKeyUse& operation) {
+  const std::uint16_t index = find_index(page, operation.key);
+  return has_key_at(page, index, operation.key) &&
+         apply_operation(page, RecordUse{index, operation.use});
 }
 
 bool apply_operation(Page& page, const TruncateAtKey& operation) {
@@ -118,14 +142,12 @@ void prefetch_redo_target(const Page& page, std::string_view redo) {
 
 std::string encode_page_image(const Page& page) {
   std::string redo;
-  redo.reserve(kPageBytes - page.get_free_bytes());
+  redo.reserve(kPageBytes - page.get_free_bytes() + page.get_entry_count() * kTypicalStampBytes);
   encode_to(redo, PageOperation(FormatPage{.level = page.get_level(),
                                            .right_sibling = page.get_right_sibling(),
                                            .high_key = page.get_high_key()}));
   for (std::size_t index = 0; index < page.get_entry_count(); ++index) {
-    encode_to(redo, PageOperation(InsertEntry{.index = static_cast<std::uint16_t>(index),
-                                              .key = page.get_key(index),
-                                              .value = page.get_value(index)}));
+    encode_to(redo, make_entry_copy(index, page, index));
   }
   return redo;
 }
@@ -139,32 +161,27 @@ void compress_redo(std::string& redo) {
   if (!block.empty()) redo = encode(PageOperation(CompressedRedo{size, block}));
 }
 
-bool uses_entries(std::string_view redo) {
-  PageOperation operation;
-  for (Decoder decoder(redo); !decoder.is_at_end();) {
-    CHECK(decoder.read(operation));
-    if (std::holds_alternative<PatchValue>(operation) ||
-        std::holds_alternative<EraseEntry>(operation) ||
-        std::holds_alternative<CompressedRedo>(operation)) {
-      return true;
-    }
-  }
-  return false;
+PageOperation make_insertion(const InsertStampedEntry& entry) {
+  if (entry.encoded_stamp.empty()) return InsertEntry{entry.index, entry.key, entry.value};
+  return entry;
 }
 
-void mark_all_entries_used(std::string& redo) {
-  constexpr std::string_view kEmptyBlock("\0", 1);
-  if (!redo.empty()) redo.insert(0, encode(PageOperation(CompressedRedo{0, kEmptyBlock})));
+PageOperation make_entry_copy(std::size_t index, const Page& page, std::size_t source_index) {
+  return make_insertion({static_cast<std::uint16_t>(index), page.get_key(source_index),
+                         page.get_value(source_index), page.get_encoded_stamp(source_index)});
 }
 
 void PageEditor::apply(const PageOperation& operation) {
   const std::size_t offset = redo_.size();
   encode_to(redo_, operation);
   // Only an insertion tolerates arguments that point into the page.
-  const auto* const insertion = std::get_if<InsertEntry>(&operation);
-  CHECK(insertion != nullptr
-            ? apply_operation(page_, *insertion)
-            : apply_redo(page_, std::string_view(redo_).substr(offset)).has_value());
+  if (const auto* const insertion = std::get_if<InsertEntry>(&operation)) {
+    CHECK(apply_operation(page_, *insertion));
+  } else if (const auto* const stamped_insertion = std::get_if<InsertStampedEntry>(&operation)) {
+    CHECK(apply_operation(page_, *stamped_insertion));
+  } else {
+    CHECK(apply_redo(page_, std::string_view(redo_).substr(offset)).has_value());
+  }
 }
 
 }  // namespace quorate

@@ -53,6 +53,7 @@ struct CompressedRedo {
 struct InsertKey {
   std::string_view key;
   std::string_view value;
+  std::string_view encoded_stamp;
 };
 
 struct EraseKey {
@@ -71,13 +72,38 @@ struct TruncateAtKey {
   std::string_view high_key;
 };
 
-// The redo of a version that stands for an aborted one. Unlike empty redo, it locks no entry.
+// The redo of a version that stands for an aborted one.
 struct NoOperation {};
 
+struct InsertStampedEntry {
+  std::uint16_t index = 0;
+  std::string_view key;
+  std::string_view value;
+  std::string_view encoded_stamp;
+};
+
+// Increments a counter in the stamp of an entry.
+struct RecordUse {
+  std::uint16_t index = 0;
+  EntryUse use = EntryUse::kWrite;
+};
+
+struct RecordKeyUse {
+  std::string_view key;
+  EntryUse use = EntryUse::kWrite;
+};
+
 // Redo is a sequence of encoded operations. The order of the alternatives is part of the format.
-using PageOperation =
-    std::variant<FormatPage, InsertEntry, EraseEntry, PatchValue, TruncatePage, CompressedRedo,
-                 InsertKey, EraseKey, PatchKey, TruncateAtKey, NoOperation>;
+using PageOperation = std::variant<FormatPage, InsertEntry, EraseEntry, PatchValue, TruncatePage,
+                                   CompressedRedo, InsertKey, EraseKey, PatchKey, TruncateAtKey,
+                                   NoOperation, InsertStampedEntry, RecordUse, RecordKeyUse>;
+
+// Returns entry, or the shorter InsertEntry if it has no stamp.
+[[nodiscard]] PageOperation make_insertion(const InsertStampedEntry& entry);
+
+// Returns the insertion at index of the entry that page has at source_index.
+[[nodiscard]] PageOperation make_entry_copy(std::size_t index, const Page& page,
+                                            std::size_t source_index);
 
 // The one function by which writers and replicas change pages. Fails with kDataCorrupted, leaving
 // the page partly changed, if redo is malformed or does not fit the page.
@@ -91,13 +117,6 @@ std::string encode_page_image(const Page& page);
 
 // Replaces redo by an equivalent CompressedRedo, unless that would save little.
 void compress_redo(std::string& redo);
-
-// Returns whether valid, uncompressed, positional redo changes, erases or locks an entry.
-[[nodiscard]] bool uses_entries(std::string_view redo);
-
-// Marks redo that does not name each entry that its transaction wrote or locked. The mark is an
-// empty CompressedRedo, and empty redo needs none. See btree/entry_tracking.h.
-void mark_all_entries_used(std::string& redo);
 
 // Changes a page and records the redo.
 class PageEditor {

@@ -20,9 +20,7 @@ inline constexpr TreeId kBarrierTree = get_system_tree(2);
 // See lock_table.h. The lock trees have consecutive ids.
 inline constexpr TreeId kFirstLockTree{(std::uint64_t{1} << 32U) + 1024};
 inline constexpr std::uint64_t kLockTreeCount = 64;
-// See key_markers.h. These have consecutive ids too.
-inline constexpr TreeId kFirstMarkerTree{(std::uint64_t{1} << 32U) + 4096};
-inline constexpr std::uint64_t kMarkerTreeCount = 4096;
+// Release 0.3.0 may have left entries in the 4,096 trees before the next ones.
 // See lock_guards.h.
 inline constexpr TreeId kFirstLockGuardTree{(std::uint64_t{1} << 32U) + 8192};
 inline constexpr std::uint64_t kLockGuardTreeCount = 4096;

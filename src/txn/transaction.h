@@ -10,11 +10,11 @@
 
 #include "base/result.h"
 #include "btree/key_range.h"
+#include "page/entry_stamp.h"
 #include "page/page_id.h"
 
 namespace quorate {
 
-class RowWatch;
 struct OpenSnapshot;
 struct TreeSize;
 
@@ -188,19 +188,21 @@ class Transaction {
   // key is absent for FOR KEY SHARE, which must fail no update.
   virtual Result<void> record_shared_lock(TreeId tree, std::uint32_t relation_id,
                                           std::optional<std::string_view> key) = 0;
-  // Validates the leaf of key, and watches its row from that version on. Returns null if there is
-  // no row or the transaction is interactive. The result is valid only if the transaction commits.
-  virtual Result<std::shared_ptr<const RowWatch>> watch_row(TreeId /*tree*/,
-                                                            std::string_view /*key*/) {
-    return nullptr;
+  // Makes the open transactions lose that have validated the presence of key, as a foreign key
+  // check does. Call for FOR UPDATE, and after the erasure of key, which may be inserted again.
+  virtual Result<void> lock_key(TreeId tree, std::string_view key) = 0;
+  // Like get, for the stamp of the entry. Returns nullopt in an interactive transaction.
+  virtual Result<std::optional<EntryStamp>> get_stamp(TreeId /*tree*/, std::string_view /*key*/,
+                                                      ReadMode /*mode*/) {
+    return std::nullopt;
   }
-  // Declares that the client holds a named lock on the row at key, from the start of watch on. Its
+  // Declares that the client holds a named lock on the row at key, acquired when it had stamp. Its
   // later writes and locks of the row then conflict only with those of that row. If a concurrent
   // transaction writes another row of its leaf, the row gets a leaf of its own before it is
   // written. Returns false instead if a commit after the snapshot has written the row, and the
   // isolation level then forbids the lock.
   virtual Result<bool> isolate_key(TreeId /*tree*/, std::string_view /*key*/,
-                                   const std::shared_ptr<const RowWatch>& /*watch*/) {
+                                   const EntryStamp& /*stamp*/) {
     return true;
   }
   // Call before reading a value that shows the order of the commits, such as the clock. A conflict

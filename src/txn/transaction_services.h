@@ -4,10 +4,9 @@
 #include "txn/contention/contention_scheduler.h"
 #include "txn/contention/lost_searches.h"
 #include "txn/contention/recent_losses.h"
-#include "txn/locks/marker_notices.h"
-#include "txn/locks/row_watches.h"
 #include "txn/maintenance/merge_scheduler.h"
 #include "txn/pages/spill_registry.h"
+#include "txn/pages/stamp_generator.h"
 #include "txn/rows/pending_commits.h"
 #include "txn/sharded_trees.h"
 #include "txn/sync_points.h"
@@ -26,17 +25,7 @@ struct TransactionServices {
         scheduler(page_writer),
         merges(page_writer),
         conflicts(page_writer, maintenance),
-        redo_history(page_writer),
-        row_watches(page_writer, redo_history),
-        marker_notices(page_writer) {
-    writer.set_entry_observer([this](EntryId id, std::string_view attempts) {
-      redo_history.add_entry(attempts);
-      for_each_attempt(attempts, [&](const AttemptRecords& attempt) {
-        row_watches.apply_attempt(attempt);
-        marker_notices.apply_attempt(id, attempt);
-      });
-    });
-  }
+        stamps(page_writer) {}
 
   Writer& writer;
   TransactionLimits limits;
@@ -50,9 +39,7 @@ struct TransactionServices {
   MaintenanceQueue maintenance;
   MergeScheduler merges;
   ConflictTracker conflicts;
-  RedoHistory redo_history;
-  RowWatchRegistry row_watches;
-  MarkerNotices marker_notices;
+  StampGenerator stamps;
   ShardedTreeRegistry sharded_trees;
   // See LockGuards::make_unique_value.
   std::uint64_t guard_value_count = 0;

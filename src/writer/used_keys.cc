@@ -15,7 +15,8 @@ bool has_same_entries(const Page& leaf, const Page& other, std::string_view begi
   for (std::size_t index = leaf.find_lower_bound(begin); is_in_range(leaf, index);
        ++index, ++other_index) {
     if (!is_in_range(other, other_index) || leaf.get_key(index) != other.get_key(other_index) ||
-        leaf.get_value(index) != other.get_value(other_index)) {
+        leaf.get_value(index) != other.get_value(other_index) ||
+        leaf.get_encoded_stamp(index) != other.get_encoded_stamp(other_index)) {
       return false;
     }
   }
@@ -51,7 +52,7 @@ bool UsedKeys::are_equivalent(TreeId tree, const Page& leaf, const Page& other) 
     const std::string_view end = remainder.substr(use.begin_size, use.end_size);
     remainder.remove_prefix(begin.size() + end.size());
     if (use.tree != tree) return true;
-    if (use.kind == Kind::kKey) return find_value(leaf, begin) == find_value(other, begin);
+    if (use.kind == Kind::kKey) return has_same_entry(leaf, other, begin);
     return has_same_entries(leaf, other, begin,
                             use.kind == Kind::kBoundedRange ? std::optional(end) : std::nullopt);
   });

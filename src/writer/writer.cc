@@ -230,7 +230,6 @@ void Writer::apply_entry(Slot slot, LogEntry& entry) {
   record_ended_epoch(slot, entry.header);
   if (slot == slot_ && entry.header.position.epoch > get_epoch()) lose_epoch();
   const EntryId id{.slot = slot, .index = entry.header.position.index};
-  if (entry_observer_) entry_observer_(id, entry.attempts);
   if (!pipeline_.apply_entry(slot, entry)) lose_epoch();
   cache_.adopt_new_siblings(entry.attempts, id);
   if (entry.attempts.empty() || find_clock_step(entry)) progress_waiters_.notify_all();

@@ -77,10 +77,6 @@ class Writer final : private MessageReceiver,
   // See SnapshotRegistry.
   void expire_snapshots(Duration max_age) { snapshots_.expire_snapshots(max_age); }
 
-  // observer is called with the lock held, just before each log entry is applied.
-  using EntryObserver = std::function<void(EntryId id, std::string_view encoded_attempts)>;
-  void set_entry_observer(EntryObserver observer) { entry_observer_ = std::move(observer); }
-
   // These need no lock.
   [[nodiscard]] PageReader& get_reader() const { return reader_; }
   [[nodiscard]] std::uint64_t get_next_sync_round() const { return sync_.get_next_round(); }
@@ -146,7 +142,6 @@ class Writer final : private MessageReceiver,
   std::atomic<Epoch> epoch_ = 0;
   MonitoredNetwork network_;
   Observer& observer_;
-  EntryObserver entry_observer_;
   NodeContext context_;
   BatchTimer batch_timer_{context_.get_loop()};
   ReplicaRanking ranking_;

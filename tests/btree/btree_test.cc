@@ -6,7 +6,6 @@
 #include <set>
 
 #include "btree/contention_split.h"
-#include "btree/entry_tracking.h"
 #include "btree/merge.h"
 #include "btree/range_estimate.h"
 #include "btree/search.h"
@@ -84,47 +83,31 @@ void put(PageSource& source, std::string_view key, std::string_view value) {
   ASSERT_TRUE(store_entry(source, kTree, key, value, OnExistingKey::kReplace));
 }
 
-TEST(EntryTrackingTest, FollowsExactlyTheEntriesThatATransactionDidNotUse) {
+TEST(EntryStampTest, StampsSurviveSplitsAndMerges) {
   std::mt19937_64 random(1);
   MemoryPageSource source;
-  std::map<PageId, PageVersion> versions;
-  const auto locate_entries = [&] {
-    std::map<std::string, EntryLocation> locations;
-    for (const auto& [key, value] : scan(source, {}, ScanDirection::kForward)) {
-      const auto [page, index] = find_position(source, kTree, key).value();
-      locations[key] = {page.id, versions[page.id], index};
-    }
-    return locations;
-  };
-  for (int step = 1; step <= 1500; ++step) {
-    const std::map<std::string, EntryLocation> old_locations = locate_entries();
-    std::set<std::string> used_keys;
-    if (step % 5 == 0) source.merge_underfull_leaves();
-    for (int count = 0; step % 5 != 0 && count < 6; ++count) {
-      const std::string key = fmt::format("{:03}", random() % 100);
-      if (random() % 4 == 0) {
-        ASSERT_TRUE(split_around_key(source, kTree, key));
-        continue;
-      }
-      used_keys.insert(key);
-      if (random() % 2 == 0) ASSERT_TRUE(erase_entry(source, kTree, key));
-      put(source, key, std::string(random() % 2 * 2000, 'v'));
-      if (random() % 3 == 0) ASSERT_TRUE(erase_entry(source, kTree, key));
+  std::map<std::string, EntryStamp> expected_stamps;
+  for (std::uint64_t step = 1; step <= 3000; ++step) {
+    const std::string key = fmt::format("{:03}", random() % 100);
+    if (step % 20 == 0) {
+      source.merge_underfull_leaves();
+    } else if (random() % 4 == 0) {
+      ASSERT_TRUE(split_around_key(source, kTree, key));
+    } else if (random() % 4 == 0) {
+      ASSERT_TRUE(erase_entry(source, kTree, key));
+      expected_stamps.erase(key);
+    } else {
+      const EntryStamp new_stamp{.insertion_epoch = 1, .insertion_number = step};
+      ASSERT_TRUE(store_entry(source, kTree, key, std::string(random() % 2 * 2000, 'v'),
+                              OnExistingKey::kReplace, encode_stamp(new_stamp)));
+      const auto [entry, is_new] = expected_stamps.emplace(key, new_stamp);
+      if (!is_new) entry->second.record_use(EntryUse::kWrite);
     }
     source.post_splits();
-    std::vector<PageChange> changes;
-    changes.reserve(source.redo.size());
-    for (const auto& [page, redo] : source.redo) {
-      changes.push_back({page, versions[page]++, redo});
+    for (const auto& [stored_key, stamp] : expected_stamps) {
+      const PageRef leaf = find_position(source, kTree, stored_key).value().page.image;
+      ASSERT_EQ(find_stamp(*leaf, stored_key), stamp) << "step " << step << ", key " << stored_key;
     }
-    const std::map<std::string, EntryLocation> locations = locate_entries();
-    for (const auto& [key, location] : old_locations) {
-      if (!source.redo.contains(location.page)) continue;
-      ASSERT_EQ(follow_entry(location, EntryUse::kNone, key, changes).location,
-                used_keys.contains(key) ? std::nullopt : std::optional(locations.at(key)))
-          << "step " << step << ", key " << key;
-    }
-    source.redo.clear();
   }
 }
 

@@ -43,7 +43,7 @@ TEST(KeyedRedoTest, RedoOnTheWholePageIsNotConverted) {
   EXPECT_FALSE(convert_to_keyed_redo(Page(), ""));
   EXPECT_FALSE(convert_to_keyed_redo(Page(), encode(PageOperation(FormatPage()))));
   std::string redo = encode(PageOperation(InsertEntry{.key = "key"}));
-  mark_all_entries_used(redo);
+  redo += encode(PageOperation(CompressedRedo{.block = std::string_view("\0", 1)}));
   EXPECT_FALSE(convert_to_keyed_redo(Page(), redo));
 }
 

@@ -100,5 +100,26 @@ TEST(PageTest, MakeExclusiveCopiesOnlyASharedPage) {
   EXPECT_EQ(page->get_entry_count(), 1);
 }
 
+TEST(StampRedoTest, FullPageTakesStampsAndKeepsThemInItsImage) {
+  PageRef page = create_empty_page();
+  while (page->get_free_bytes() >= Page::kEntryOverhead + 4) {
+    const std::size_t index = page->get_entry_count();
+    make_exclusive(page).insert_entry(index, std::to_string(1000 + index), "");
+  }
+  const PageRef original = page;
+  std::string redo;
+  for (std::size_t count = 0; count < 200 * page->get_entry_count(); ++count) {
+    const auto index = static_cast<std::uint16_t>(count % page->get_entry_count());
+    PageEditor(make_exclusive(page), redo).apply(RecordUse{index, EntryUse::kKeyLock});
+  }
+  Page copy;
+  ASSERT_TRUE(apply_redo(copy, encode_page_image(*page)));
+  for (std::size_t index = 0; index < original->get_entry_count(); ++index) {
+    ASSERT_EQ(original->get_stamp(index), EntryStamp());
+    ASSERT_EQ(copy.get_stamp(index), EntryStamp{.key_lock_count = 200});
+    ASSERT_EQ(copy.get_key(index), original->get_key(index));
+  }
+}
+
 }  // namespace
 }  // namespace quorate

@@ -50,7 +50,7 @@ Result<void> RandomStatements::run_step() {
     } else if (kind == kLocking) {
       TRY(run_read(random_.draw_one_of({ReadMode::kValidated, ReadMode::kExclusive})));
     } else {
-      TRY(run_write());
+      TRY(random_.draw_bool(0.2) ? run_key_check() : run_write());
     }
   }
   return {};
@@ -84,9 +84,30 @@ Result<void> RandomStatements::run_read(ReadMode mode) {
   const TreeKey key = draw_key(/*is_checked=*/mode != ReadMode::kSnapshot);
   if (mode != ReadMode::kExclusive && random_.draw_bool()) return run_scan(key, mode);
   if (mode != ReadMode::kSnapshot) model_.record_locking_clause(key.tree);
-  TRY(read_row(key, mode));
-  if (mode == ReadMode::kExclusive) model_.record_lock(key);
+  const bool has_row = TRY(read_row(key, mode)).has_value();
+  if (mode != ReadMode::kExclusive) return {};
+  model_.record_lock(key);
+  return has_row && random_.draw_bool() ? lock_key(key) : Result<void>();
+}
+
+Result<void> RandomStatements::lock_key(const TreeKey& key) {
+  model_.record_key_lock(key);
+  return transaction_.lock_key(key.tree, key.key);
+}
+
+Result<void> RandomStatements::run_key_check() {
+  const TreeKey key = draw_key(/*is_checked=*/false);
+  const bool has_row = TRY(transaction_.contains(key.tree, key.key, ReadMode::kValidated));
+  check_presence(key, ReadMode::kValidated, has_row);
+  if (has_row) model_.record_key_check(key);
   return {};
+}
+
+void RandomStatements::check_presence(const TreeKey& key, ReadMode mode, bool has_row) {
+  const auto query = [key](const Entries& entries) {
+    return fmt::format("{}", entries.contains(key));
+  };
+  model_.check_read(key.tree, /*is_range=*/false, mode, query, fmt::format("{}", has_row));
 }
 
 Result<std::optional<std::string>> RandomStatements::read_row(const TreeKey& key, ReadMode mode) {
@@ -149,11 +170,7 @@ Result<void> RandomStatements::run_write() {
 
 Result<void> RandomStatements::insert_row(const TreeKey& key, const std::string& value) {
   const bool is_inserted = TRY(transaction_.insert(key.tree, key.key, value));
-  const auto query = [key](const Entries& entries) {
-    return fmt::format("{}", !entries.contains(key));
-  };
-  model_.check_read(key.tree, /*is_range=*/false, ReadMode::kSnapshot, query,
-                    fmt::format("{}", is_inserted));
+  check_presence(key, ReadMode::kSnapshot, !is_inserted);
   model_.record_insert_attempt();
   if (!is_inserted) return {};
   model_.record_write(key, value);

@@ -29,6 +29,9 @@ class RandomStatements {
   Result<void> run_read(ReadMode mode);
   Result<void> run_scan(const TreeKey& first_key, ReadMode mode);
   Result<std::optional<std::string>> read_row(const TreeKey& key, ReadMode mode);
+  Result<void> run_key_check();
+  void check_presence(const TreeKey& key, ReadMode mode, bool has_row);
+  Result<void> lock_key(const TreeKey& key);
   Result<void> run_write();
   Result<void> insert_row(const TreeKey& key, const std::string& value);
   TreeKey draw_key(bool is_checked);

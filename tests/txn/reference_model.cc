@@ -83,6 +83,10 @@ void ModelTransaction::record_locking_clause(TreeId tree) {
     history_.push_back({.entries = history_.back().entries, .marked_trees = marked_trees});
 }
 
+void ModelTransaction::record_key_check(const TreeKey& key) {
+  if (!changes_.writes.contains(key)) key_check_versions_.emplace(key, statement_version_);
+}
+
 void ModelTransaction::record_write(const TreeKey& key, std::optional<std::string> value) {
   record_lock(key);
   has_changed_key_ |= !value;
@@ -103,13 +107,18 @@ void ModelTransaction::check_commit() {
       EXPECT_FALSE(version.written_keys.contains(key)) << "two winners of key " << key.key;
     }
   }
+  for (const auto& [key, check_version] : key_check_versions_) {
+    for (const Version& version : std::span(history_).subspan(check_version + 1)) {
+      EXPECT_FALSE(version.key_locks.contains(key)) << "a check has missed a lock of " << key.key;
+    }
+  }
   for (const Read& read : reads_) {
     if (read.matches_version(get_newest_version())) continue;
     EXPECT_FALSE(read.is_validated) << "a validated read has changed";
     EXPECT_TRUE(read.matches_version(read.statement_version)) << "a stale read has committed";
   }
   Version version{apply_writes(history_.back().entries, changes_.writes), changes_.locked_keys,
-                  locked_trees_, released_trees_};
+                  locked_trees_, released_trees_, changes_.key_locks};
   history_.push_back(std::move(version));
 }
 

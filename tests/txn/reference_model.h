@@ -24,6 +24,8 @@ struct Version {
   std::set<TreeId> used_trees;
   // The trees whose permanent shared lock marker it may have set (W15).
   std::set<TreeId> marked_trees;
+  // The arguments of Transaction::lock_key.
+  std::set<TreeKey> key_locks;
 };
 
 using History = std::vector<Version>;
@@ -44,6 +46,9 @@ class ModelTransaction {
   void record_lock(const TreeKey& key);
   // A locking clause sets the marker of tree at once.
   void record_locking_clause(TreeId tree);
+  void record_key_lock(const TreeKey& key) { changes_.key_locks.insert(key); }
+  // For a validation of the presence of key, which has found it.
+  void record_key_check(const TreeKey& key);
   void record_insert_attempt() { has_changed_key_ = true; }
   // value is absent for an erase.
   void record_write(const TreeKey& key, std::optional<std::string> value);
@@ -65,6 +70,7 @@ class ModelTransaction {
   struct Changes {
     std::map<TreeKey, std::optional<std::string>> writes;
     std::set<TreeKey> locked_keys;
+    std::set<TreeKey> key_locks;
   };
 
   struct Read {
@@ -93,6 +99,8 @@ class ModelTransaction {
   Changes changes_;
   std::vector<Changes> savepoints_;
   std::vector<Read> reads_;
+  // The statement version of the first check of each key.
+  std::map<TreeKey, std::size_t> key_check_versions_;
   // The trees in which another transaction's change may fail this one.
   std::set<TreeId> checked_trees_;
   // A rollback keeps these, because it sets their shared lock markers.

@@ -10,8 +10,9 @@ constexpr Duration kValidationInterval = std::chrono::milliseconds(250);
 // A writer that is cut off cannot learn that its epoch has ended.
 constexpr Duration kUnavailabilityTimeout = std::chrono::seconds(2);
 
-// Returns null unless transaction, which is newer than that of context, has row_value at row_key.
-Result<std::shared_ptr<const RowWatch>> watch_unchanged_row(
+// Returns nullopt unless transaction, which is newer than that of context, has row_value at
+// row_key.
+Result<std::optional<EntryStamp>> get_unchanged_row_stamp(
     const SessionContext& context, Transaction& transaction, const TableSchema& table,
     std::string_view row_key, const std::optional<std::string>& row_value) {
   const TreeId tree = table.get_clustered_index().tree;
@@ -23,8 +24,8 @@ Result<std::shared_ptr<const RowWatch>> watch_unchanged_row(
     }
   }
   // Only a match needs the validation, because a change that is visible here is a fact.
-  if (TRY(transaction.get(tree, row_key, ReadMode::kSnapshot)) != row_value) return nullptr;
-  return transaction.watch_row(tree, row_key);
+  if (TRY(transaction.get(tree, row_key, ReadMode::kSnapshot)) != row_value) return std::nullopt;
+  return transaction.get_stamp(tree, row_key, ReadMode::kValidated);
 }
 
 }  // namespace
@@ -138,11 +139,11 @@ Result<RowLockOutcome> SessionLocks::try_lock_row(const TableSchema& table,
       TRY(transaction.get(tree, row_key, ReadMode::kUntracked)));
   const bool is_own_version = TRY(transaction.may_have_written(tree, row_key));
   bool is_unchanged = true;
-  std::shared_ptr<const RowWatch> watch;
+  std::optional<EntryStamp> stamp;
   const auto compare_row = [&](Transaction& newer) -> Result<bool> {
     if (is_own_version) return true;
-    watch = TRY(watch_unchanged_row(context_, newer, table, row_key, row_value));
-    is_unchanged = watch != nullptr;
+    stamp = TRY(get_unchanged_row_stamp(context_, newer, table, row_key, row_value));
+    is_unchanged = stamp.has_value();
     return is_unchanged;
   };
   HeldLock* const lock = TRY(acquire_lock(key, {.is_conditional = true,
@@ -154,8 +155,8 @@ Result<RowLockOutcome> SessionLocks::try_lock_row(const TableSchema& table,
   }
   const std::size_t lock_count = transaction_locks_.size();
   add_transaction_lock(key, *lock);
-  if (!watch) return kAcquired;
-  if (!TRY(transaction.isolate_key(tree, row_key, watch))) {
+  if (!stamp) return kAcquired;
+  if (!TRY(transaction.isolate_key(tree, row_key, *stamp))) {
     roll_back_to(lock_count);
     return kRowChanged;
   }

@@ -5,7 +5,6 @@
 #include "sql/catalog/object_names.h"
 #include "sql/table/constraint_violation.h"
 #include "sql/table/index_key.h"
-#include "sql/table/referenced_keys.h"
 #include "types/comparison.h"
 #include "types/storage_encoding.h"
 
@@ -182,7 +181,8 @@ Result<void> record_parent_change(StatementContext& context,
       event.new_key = select_values(new_row, column_indexes);
     }
     if (std::exchange(invalidated_index, index) != index)
-      TRY(invalidate_key_checks(context, *index, encode_parent_key({parent, index}, event.key)));
+      TRY(context.transaction->lock_key(index->tree,
+                                        encode_parent_key({parent, index}, event.key)));
     TRY(context.foreign_key_events.add_event(context, std::move(event)));
   }
   return {};

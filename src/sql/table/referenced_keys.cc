@@ -2,7 +2,6 @@
 
 #include "sql/table/index_key.h"
 #include "sql/table/row_decoder.h"
-#include "txn/locks/key_markers.h"
 
 namespace quorate {
 namespace {
@@ -12,12 +11,6 @@ bool is_referenceable(const IndexSchema& index) {
 }
 
 }  // namespace
-
-Result<void> invalidate_key_checks(StatementContext& context, const IndexSchema& index,
-                                   std::string_view key) {
-  const UniqueId id = context.generate_unique_id();
-  return change_key_marker(*context.transaction, index.tree, key, {id.data(), id.size()});
-}
 
 Result<void> lock_referenced_keys(StatementContext& context, const TableSchema& table,
                                   std::string_view row_key) {
@@ -33,10 +26,8 @@ Result<void> lock_referenced_keys(StatementContext& context, const TableSchema& 
           TRY(fetch_row(context, table, index.get_column_indexes(), row_key, ReadMode::kSnapshot));
       const bool has_null = !row || encode_key_columns(table, index, *row, key);
       if (has_null) continue;
-      // A check validates the leaf of the entry, not that of the row.
-      TRY(context.transaction->write_derived(index.tree, key, row_key));
     }
-    TRY(invalidate_key_checks(context, index, key));
+    TRY(context.transaction->lock_key(index.tree, key));
   }
   return {};
 }

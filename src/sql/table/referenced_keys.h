@@ -7,10 +7,6 @@
 
 namespace quorate {
 
-// For the removal of a key from a referenced index, even if it is inserted again.
-Result<void> invalidate_key_checks(StatementContext& context, const IndexSchema& index,
-                                   std::string_view key);
-
 // For FOR UPDATE of the row with row_key, which the caller has locked.
 Result<void> lock_referenced_keys(StatementContext& context, const TableSchema& table,
                                   std::string_view row_key);

@@ -1,19 +1,24 @@
 #include "txn/locks/shared_row_locks.h"
 
-#include <algorithm>
-
 #include "btree/search.h"
 #include "txn/locks/lock_table.h"
 
 namespace quorate {
 namespace {
 
-bool has_same_values(const Page& left, const Page& right) {
-  if (left.get_entry_count() != right.get_entry_count()) return false;
-  for (std::size_t index = 0; index < left.get_entry_count(); ++index) {
-    if (left.get_value(index) != right.get_value(index)) return false;
+// Returns how many versions between two leaves have only shared locks, or 0 if a row has changed.
+PageVersion count_shared_versions(const Page& before, const Page& after) {
+  if (before.get_entry_count() != after.get_entry_count()) return 0;
+  PageVersion version_count = 0;
+  for (std::size_t index = 0; index < before.get_entry_count(); ++index) {
+    if (before.get_key(index) != after.get_key(index)) return 0;
+    if (before.get_encoded_stamp(index) == after.get_encoded_stamp(index)) continue;
+    const EntryStamp earlier = before.get_stamp(index);
+    const EntryStamp later = after.get_stamp(index);
+    if (later.is_exclusively_locked_since(earlier)) return 0;
+    version_count += later.shared_leaf_version_count - earlier.shared_leaf_version_count;
   }
-  return true;
+  return version_count;
 }
 
 }  // namespace
@@ -36,26 +41,21 @@ Result<std::vector<SharedRowLock>> select_named_rows(Writer& writer, ClientFiber
   return selected_locks;
 }
 
-Result<bool> has_only_compatible_locks(TransactionServices& services, ReadView& view,
-                                       ReadView& new_view, const KeyRead& read, PageRead leaf) {
+bool has_conflicting_use(const EntryStamp& earlier, const EntryStamp& later, ReadMode lock_mode) {
+  return later.is_exclusively_locked_since(earlier) ||
+         (lock_mode == ReadMode::kExclusive &&
+          later.shared_lock_count != earlier.shared_lock_count);
+}
+
+Result<bool> has_only_compatible_locks(ReadView& view, ReadView& new_view, const KeyRead& read,
+                                       PageRead leaf) {
   const PageRef before = TRY(view.read_page(leaf.page)).image;
   const PageHandle after = TRY(new_view.read_page(leaf.page));
-  if (!has_same_values(*before, *after.image)) return false;
-  std::optional<std::size_t> excluded_index;
-  if (read.mode == ReadMode::kExclusive) {
-    if (read.kind == KeyRead::Kind::kRange) return false;
-    if (find_value(*before, read.range.begin))
-      excluded_index = before->find_lower_bound(read.range.begin);
-  }
-  const MonitorScope lock = services.writer.acquire_lock();
-  const auto is_compatible = [&](std::string_view redo) {
-    return has_only_shared_locks(redo, excluded_index);
-  };
-  if (services.redo_history.matches_all_redo(leaf.page, leaf.version, after.version, is_compatible))
-    return true;
-  // A speculation has no redo.
-  if (new_view.is_speculative()) return new_view.request_restart();
-  return false;
+  if (leaf.version + count_shared_versions(*before, *after.image) != after.version) return false;
+  if (read.kind == KeyRead::Kind::kRange) return read.mode != ReadMode::kExclusive;
+  const std::optional<EntryStamp> earlier = find_stamp(*before, read.range.begin);
+  const std::optional<EntryStamp> later = find_stamp(*after.image, read.range.begin);
+  return earlier && later ? !has_conflicting_use(*earlier, *later, read.mode) : earlier == later;
 }
 
 }  // namespace quorate

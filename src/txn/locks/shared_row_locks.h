@@ -2,7 +2,7 @@
 
 // FOR SHARE normally only validates its leaf, so a transaction that commits later cannot notice it.
 // But of two conflicting lockers of a row with a named lock, the second to commit must fail. So if
-// any session has a named lock on the row, the redo names it too (mark_shared_lock). Such redo
+// any session has a named lock on the row, its stamp records the lock too. Such a commit
 // fails only the placements that write or exclusively lock that row.
 
 #include <string>
@@ -23,9 +23,13 @@ struct SharedRowLock {
 Result<std::vector<SharedRowLock>> select_named_rows(Writer& writer, ClientFiber& fiber,
                                                      std::vector<SharedRowLock> locks);
 
+// Returns whether a use of a row between its two stamps conflicts with a lock in lock_mode.
+[[nodiscard]] bool has_conflicting_use(const EntryStamp& earlier, const EntryStamp& later,
+                                       ReadMode lock_mode);
+
 // Returns whether new_view differs from view in a leaf of read only by shared locks that do not
 // conflict with read.
-Result<bool> has_only_compatible_locks(TransactionServices& services, ReadView& view,
-                                       ReadView& new_view, const KeyRead& read, PageRead leaf);
+Result<bool> has_only_compatible_locks(ReadView& view, ReadView& new_view, const KeyRead& read,
+                                       PageRead leaf);
 
 }  // namespace quorate

@@ -8,7 +8,6 @@
 #include "btree/search.h"
 #include "btree/split.h"
 #include "btree/update.h"
-#include "txn/locks/key_markers.h"
 #include "txn/maintenance/dropped_trees.h"
 
 namespace quorate {
@@ -105,8 +104,7 @@ void TreeMaintainer::start() {
       if (started_tree == PageId::kNone) return;
       count_failure(runner.run_maintenance({}, [&](PageTransaction& transaction) -> Result<void> {
         TRY(erase_lock_guards(transaction, started_tree));
-        TRY(erase_shared_lock_marker(transaction, started_tree));
-        return erase_key_markers(transaction, started_tree);
+        return erase_shared_lock_marker(transaction, started_tree);
       }));
     };
     // A conflict means that another writer is doing this work.

@@ -8,7 +8,6 @@
 #include "btree/tree_verification.h"
 #include "btree/update.h"
 #include "txn/internal_trees.h"
-#include "txn/locks/key_markers.h"
 #include "txn/locks/lock_table.h"
 #include "txn/maintenance/dropped_trees.h"
 
@@ -19,8 +18,6 @@ namespace {
 // allocated are spilled.
 constexpr std::size_t kMaxPageCount = 262'144;
 constexpr std::size_t kMaxRedoBytes = std::size_t{96} << 20U;
-// Beyond this, a lock covers its whole leaf, which takes no redo.
-constexpr std::size_t kMaxEntryLockPageCount = 4096;
 // The leaves of one step stay in the processor's cache between their prefetch and their use.
 constexpr std::size_t kSortedWritesPerStep = 64;
 
@@ -43,7 +40,7 @@ class PageTransaction::RangeCursor final : public Cursor {
   Result<bool> advance() override {
     TRY(transaction_.begin_read(tree_, mode_, std::nullopt, /*has_recorded_range=*/true));
     return cursor_.advance(
-        [this](const PageHandle& leaf) { transaction_.observe_all_entries(tree_, leaf, mode_); });
+        [this](const PageHandle& leaf) { transaction_.observe_leaf(tree_, leaf, mode_); });
   }
 
   [[nodiscard]] std::string_view get_key() const override { return cursor_.get_key(); }
@@ -62,7 +59,7 @@ PageTransaction::PageTransaction(TransactionServices& services, ClientFiber& fib
     : writer_(services.writer),
       fiber_(fiber),
       maintenance_(services.maintenance),
-      row_watches_(services.row_watches),
+      stamps_(services.stamps),
       is_read_committed_(options.is_read_committed),
       validates_all_reads_(options.is_serializable),
       start_(start.state->start),
@@ -156,26 +153,27 @@ Result<std::optional<std::string_view>> PageTransaction::get(TreeId tree, std::s
 
 PageRef PageTransaction::lock_entry(EntryPosition position) {
   const PageId leaf = position.page.id;
-  // No watch follows a row to a page that has been spilled.
-  if (buffer_.find_access(leaf) == nullptr) return std::move(position.page.image);
-  if (rebaser_) rebaser_->mark_last_key_used(EntryUse::kExclusiveLock);
-  if (buffer_.get_page_count() > kMaxEntryLockPageCount) {
-    observe_all_entries(tree_, position.page, ReadMode::kExclusive);
-  } else {
-    edit_page(std::move(position.page))
-        .apply(PatchValue{.index = static_cast<std::uint16_t>(position.index)});
-  }
+  if (has_allocated(tree_)) return std::move(position.page.image);
+  edit_page(std::move(position.page))
+      .apply(RecordUse{static_cast<std::uint16_t>(position.index), EntryUse::kExclusiveLock});
   return buffer_.find_access(leaf)->image;
 }
 
-Result<std::shared_ptr<const RowWatch>> PageTransaction::watch_row(TreeId tree,
-                                                                   std::string_view key) {
-  TRY(begin_read(tree, ReadMode::kValidated, key));
-  const EntryPosition position = TRY(find_position(*this, tree, key));
-  observe_leaf(tree, position.page, ReadMode::kValidated);
-  if (!position.has_key(key)) return nullptr;
-  return std::make_shared<RowWatch>(
-      row_watches_, key, EntryLocation{position.page.id, position.page.version, position.index});
+Result<void> PageTransaction::log_key_lock(TreeId tree, std::string_view key) {
+  if (has_allocated(tree)) return {};
+  TRY(begin_operation(tree, key));
+  last_leaf_.reset();
+  EntryPosition position = TRY(find_position(*this, tree, key));
+  if (!position.has_key(key)) return {};
+  edit_page(std::move(position.page))
+      .apply(RecordUse{static_cast<std::uint16_t>(position.index), EntryUse::kKeyLock});
+  return {};
+}
+
+Result<std::optional<EntryStamp>> PageTransaction::get_stamp(TreeId tree, std::string_view key,
+                                                             ReadMode mode) {
+  if (!TRY(get(tree, key, mode))) return std::nullopt;
+  return find_stamp(*last_leaf_, key);
 }
 
 std::unique_ptr<Cursor> PageTransaction::scan(TreeId tree, KeyRange range, ScanDirection direction,
@@ -194,26 +192,33 @@ Result<double> PageTransaction::estimate_leaf_count(TreeId tree, const KeyRange&
   return quorate::estimate_leaf_count(*this, tree, range);
 }
 
-Result<bool> PageTransaction::insert(TreeId tree, std::string_view key, std::string_view value) {
+std::string_view PageTransaction::get_new_stamp(bool is_row, std::string_view value) {
+  if (!is_row && value.empty()) return {};
+  if (new_stamp_.empty()) new_stamp_ = stamps_.generate_stamp();
+  return new_stamp_;
+}
+
+Result<bool> PageTransaction::insert_entry(TreeId tree, std::string_view key,
+                                           std::string_view value, bool is_row) {
   TRY(begin_operation(tree, key));
   last_leaf_.reset();
-  const bool is_inserted = TRY(store_entry(*this, tree, key, value, OnExistingKey::kKeep));
+  const bool is_inserted =
+      TRY(store_entry(*this, tree, key, value, OnExistingKey::kKeep, get_new_stamp(is_row, value)));
   TRY(is_inserted ? finish_write() : observe_key(tree, key));
   return is_inserted;
 }
 
-Result<void> PageTransaction::put(TreeId tree, std::string_view key, std::string_view value) {
+Result<void> PageTransaction::put_entry(TreeId tree, std::string_view key, std::string_view value,
+                                        bool is_row) {
   TRY(begin_operation(tree, key));
   last_leaf_.reset();
-  if (rebaser_) rebaser_->mark_last_key_used(EntryUse::kWrite);
-  TRY(store_entry(*this, tree, key, value, OnExistingKey::kReplace));
+  TRY(store_entry(*this, tree, key, value, OnExistingKey::kReplace, get_new_stamp(is_row, value)));
   return finish_write();
 }
 
 Result<bool> PageTransaction::erase(TreeId tree, std::string_view key) {
   TRY(begin_operation(tree, key));
   last_leaf_.reset();
-  if (rebaser_) rebaser_->mark_last_key_used(EntryUse::kWrite);
   const bool is_erased = TRY(erase_entry(*this, tree, key));
   if (!is_erased) TRY(observe_key(tree, key));
   return is_erased;
@@ -222,14 +227,10 @@ Result<bool> PageTransaction::erase(TreeId tree, std::string_view key) {
 Result<void> PageTransaction::write_derived(TreeId tree, std::string_view key,
                                             std::optional<std::string_view> value) {
   if (value) TRY(check_entry_size(key, *value));
-  if (value && is_marker_tree(tree)) {
-    markers_.add_marker({tree, std::string(key)}, *value, buffer_.get_generation());
-    return check_for_interrupt();
-  }
   if (deferred_.try_defer(tree, key, value)) {
     return deferred_.is_full() ? apply_deferred_entries() : check_for_interrupt();
   }
-  if (value) return put(tree, key, *value);
+  if (value) return put_entry(tree, key, *value, /*is_row=*/false);
   TRY(erase(tree, key));
   return {};
 }
@@ -254,18 +255,18 @@ Result<void> PageTransaction::log_shared_lock(TreeId tree, std::string_view key)
   TRY(begin_operation(tree));
   EntryPosition position = TRY(find_position(*this, tree, key));
   const PageId leaf = position.page.id;
-  const bool is_spilled = spiller_.is_private(leaf) && buffer_.find_access(leaf) == nullptr;
-  if (is_spilled || !position.has_key(key)) return {};
-  mark_shared_lock(edit_page(std::move(position.page)), position.index);
+  if (has_allocated(tree) || !position.has_key(key)) return {};
+  edit_page(std::move(position.page))
+      .apply(RecordUse{static_cast<std::uint16_t>(position.index), EntryUse::kSharedLock});
+  buffer_.record_shared_lock(leaf);
   return {};
 }
 
 Result<void> PageTransaction::apply_deferred_writes() {
   TRY(apply_deferred_entries());
   TRY(shared_lock_markers_.add_to_attempt(*this));
-  // Only a short one-shot execution is likely to see the newest versions of markers and guards.
+  // Only a short one-shot execution is likely to see the newest versions of guards.
   if (observer_ != nullptr || is_long()) return guards_.add_to_outdated_attempt(*this);
-  TRY(markers_.write_if_few(*this));
   if (guards_.has_newer_guard()) return guards_.add_to_outdated_attempt(*this);
   // A guard differs only if the view has moved to a sync point.
   if (TRY(guards_.add_to_attempt(*this))) return view_.request_restart();
@@ -287,6 +288,7 @@ Result<void> PageTransaction::apply_sorted_writes(
   const bool is_small = writes.size() < kSortedWritesPerStep;
   absl::InlinedVector<std::string_view, kSortedWritesPerStep> keys;
   absl::InlinedVector<std::string_view, kSortedWritesPerStep> values;
+  std::string_view new_stamp;
   for (std::size_t index = 0; index < writes.size(); ++index) {
     const RowBuffer::Write& write = *writes[index];
     const bool is_last_of_tree =
@@ -294,14 +296,15 @@ Result<void> PageTransaction::apply_sorted_writes(
     if (!write.value) {
       if (!TRY(erase(write.tree, write.key))) TRY(handle_absent_key(write));
     } else if (is_small || (is_last_of_tree && keys.empty())) {
-      TRY(put(write.tree, write.key, *write.value));
+      TRY(put_entry(write.tree, write.key, *write.value, write.is_row));
     } else {
       keys.push_back(write.key);
       values.push_back(*write.value);
+      if (new_stamp.empty()) new_stamp = get_new_stamp(write.is_row, *write.value);
     }
     if (keys.empty() || (!is_last_of_tree && keys.size() < kSortedWritesPerStep)) continue;
     TRY(restructure(write.tree, [&](PageSource& source) {
-      return store_sorted_entries(source, write.tree, keys, values);
+      return store_sorted_entries(source, write.tree, keys, values, std::exchange(new_stamp, {}));
     }));
     keys.clear();
     values.clear();
@@ -348,7 +351,7 @@ Result<TreeId> PageTransaction::salvage_tree(TreeId tree) {
   std::string low_key;
   TRY(visit_reachable_leaves(*this, tree, [&](const PageHandle& leaf) -> Result<void> {
     if (leaf.is_committed && leaf.version == 0) return {};
-    observe_all_entries(tree, leaf, ReadMode::kExclusive);
+    observe_leaf(tree, leaf, ReadMode::kExclusive);
     for (std::size_t index = 0; index < leaf.image->get_entry_count(); ++index) {
       const std::string_view key = leaf.image->get_key(index);
       if (TRY(insert(copy, key, leaf.image->get_value(index)))) continue;
@@ -377,14 +380,12 @@ void PageTransaction::roll_back_to(SavepointId savepoint) {
   deferred_.roll_back_to(savepoint);
   guards_.handle_rollback();
   shared_lock_markers_.roll_back_to(savepoint);
-  markers_.roll_back_to(buffer_.get_generation(savepoint));
   buffer_.roll_back_to(savepoint);
   finish_rollback();
 }
 
 void PageTransaction::discard_writes() {
   deferred_.discard_writes();
-  markers_.roll_back_to(0);
   buffer_.discard_writes();
   finish_rollback();
 }
@@ -416,14 +417,6 @@ void PageTransaction::observe_leaf(TreeId tree, const PageHandle& leaf, ReadMode
   if (rebaser_) rebaser_->record_leaf({leaf.id, leaf.version});
   if (mode == ReadMode::kExclusive) add_to_write_set(tree, leaf);
   record_read(read, mode);
-}
-
-void PageTransaction::observe_all_entries(TreeId tree, const PageHandle& leaf, ReadMode mode) {
-  observe_leaf(tree, leaf, mode);
-  if (mode == ReadMode::kExclusive && buffer_.find_access(leaf.id) != nullptr) {
-    add_to_write_set(tree, leaf);
-    buffer_.lock_all_entries(leaf.id);
-  }
 }
 
 void PageTransaction::record_read(const LeafRead& read, ReadMode mode) {
@@ -531,12 +524,6 @@ Result<PreparedAttempt> PageTransaction::prepare_attempt() {
     TRY(fiber_.wait_until_available());
   // A failure shows in has_lost_pages.
   static_cast<void>(spiller_.wait_for_spill());
-  if (!markers_.is_empty()) {
-    // A placement learns of a notice only when it is applied.
-    hide_until_committed();
-    tree_ = kFirstMarkerTree;
-    markers_.write_notices(*this);
-  }
   PreparedAttempt prepared{.attempt = std::make_shared<Attempt>(),
                            .pins = std::move(pins_),
                            .splits = buffer_.get_splits(),

@@ -72,19 +72,28 @@ class PageTransaction final : public Transaction, private PageSource {
     TRY(begin_operation(tree));
     return estimate_tree_size(*this, tree);
   }
-  Result<bool> insert(TreeId tree, std::string_view key, std::string_view value) override;
-  Result<void> put(TreeId tree, std::string_view key, std::string_view value) override;
+  Result<bool> insert(TreeId tree, std::string_view key, std::string_view value) override {
+    return insert_entry(tree, key, value, /*is_row=*/true);
+  }
+  Result<void> put(TreeId tree, std::string_view key, std::string_view value) override {
+    return put_entry(tree, key, value, /*is_row=*/true);
+  }
   Result<bool> erase(TreeId tree, std::string_view key) override;
   Result<bool> insert_generated(TreeId tree, std::string_view key,
                                 std::string_view value) override {
     return insert(tree, key, value);
   }
   Result<bool> insert_derived(TreeId tree, std::string_view key, std::string_view value) override {
-    return insert(tree, key, value);
+    return insert_entry(tree, key, value, /*is_row=*/false);
   }
   Result<void> write_derived(TreeId tree, std::string_view key,
                              std::optional<std::string_view> value) override;
-  Result<std::shared_ptr<const RowWatch>> watch_row(TreeId tree, std::string_view key) override;
+  Result<void> lock_key(TreeId tree, std::string_view key) override {
+    guards_.record_lock(tree, key, RowLockKind::kKeyUpdate);
+    return log_key_lock(tree, key);
+  }
+  Result<std::optional<EntryStamp>> get_stamp(TreeId tree, std::string_view key,
+                                              ReadMode mode) override;
   Result<void> record_shared_lock(TreeId tree, std::uint32_t relation_id,
                                   std::optional<std::string_view> key) override;
   void record_row_lock(TreeId tree, std::string_view key, RowLockKind kind) override {
@@ -117,7 +126,8 @@ class PageTransaction final : public Transaction, private PageSource {
       std::span<const RowBuffer::Write* const> writes,
       absl::FunctionRef<Result<void>(const RowBuffer::Write&)> handle_absent_key);
 
-  // Names the row at key, if there is one, in the redo. See shared_row_locks.h.
+  // Each records a lock in the stamp of key, if it has an entry. See also shared_row_locks.h.
+  Result<void> log_key_lock(TreeId tree, std::string_view key);
   Result<void> log_shared_lock(TreeId tree, std::string_view key);
 
   // Makes the commit fail unless the leaf still has the version of read.
@@ -249,12 +259,15 @@ class PageTransaction final : public Transaction, private PageSource {
   Result<void> begin_read(TreeId tree, ReadMode mode,
                           std::optional<std::string_view> key = std::nullopt,
                           bool has_recorded_range = false);
+  // Returns the encoded stamp of a new entry. See RowBuffer::Write::is_row.
+  std::string_view get_new_stamp(bool is_row, std::string_view value);
+  Result<bool> insert_entry(TreeId tree, std::string_view key, std::string_view value, bool is_row);
+  Result<void> put_entry(TreeId tree, std::string_view key, std::string_view value, bool is_row);
   Result<void> apply_deferred_entries();
   Result<bool> has_named_lock(std::uint32_t relation_id, std::string_view key);
   Result<void> finish_write();
   void finish_rollback();
   void observe_leaf(TreeId tree, const PageHandle& leaf, ReadMode mode);
-  void observe_all_entries(TreeId tree, const PageHandle& leaf, ReadMode mode);
   // Returns the leaf afterwards. Requires observe_leaf with kExclusive.
   PageRef lock_entry(EntryPosition position);
   void record_read(const LeafRead& read, ReadMode mode);
@@ -264,7 +277,9 @@ class PageTransaction final : public Transaction, private PageSource {
   Writer& writer_;
   ClientFiber& fiber_;
   MaintenanceQueue& maintenance_;
-  RowWatchRegistry& row_watches_;
+  StampGenerator& stamps_;
+  // Empty until it is needed.
+  std::string new_stamp_;
   bool is_read_committed_;
   bool validates_all_reads_;
   ExecutionStart start_;
@@ -272,7 +287,6 @@ class PageTransaction final : public Transaction, private PageSource {
   ReadView view_;
   WriteBuffer buffer_;
   DeferredWrites deferred_;
-  ChangedMarkers markers_;
   PageSpiller spiller_;
   FreshnessCheck freshness_;
   LockGuards guards_;

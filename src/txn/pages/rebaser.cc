@@ -14,16 +14,17 @@ bool has_same_range(const Page& leaf, const Page& other) {
          other.get_high_key() == leaf.get_high_key();
 }
 
-// Returns false if value does not fit.
-bool replace_entry(PageEditor editor, std::string_view key, std::optional<std::string_view> value) {
+// Makes the entry of key equal to that of source. Returns false if it does not fit.
+bool replace_entry(PageEditor editor, std::string_view key, const Page& source) {
   const Page& leaf = editor.get_page();
   const auto index = static_cast<std::uint16_t>(leaf.find_lower_bound(key));
   if (index < leaf.get_entry_count() && leaf.get_key(index) == key) {
     editor.apply(EraseEntry{.index = index});
   }
-  if (!value) return true;
-  if (Page::kEntryOverhead + key.size() + value->size() > leaf.get_free_bytes()) return false;
-  editor.apply(InsertEntry{.index = index, .key = key, .value = *value});
+  const std::size_t source_index = source.find_lower_bound(key);
+  if (source_index == source.get_entry_count() || source.get_key(source_index) != key) return true;
+  if (source.get_entry_bytes(source_index) > leaf.get_free_bytes()) return false;
+  editor.apply(make_entry_copy(index, source, source_index));
   return true;
 }
 
@@ -88,26 +89,15 @@ bool Rebaser::try_rebase_leaf(PageAccess& access, const PageRef& newest) const {
       !has_same_range(*before, *newest) || std::ranges::count(excluded_trees_, access.tree) > 0) {
     return false;
   }
-  const std::string old_redo = std::exchange(access.redo, {});
-  bool has_absent_write = false;
+  access.redo.clear();
   // The keys of other leaves are absent from all three versions.
-  const bool is_rebased = std::ranges::all_of(keys_, [&](const Key& recorded) {
+  return std::ranges::all_of(keys_, [&](const Key& recorded) {
     if (recorded.tree != access.tree) return true;
     const std::string_view key(key_bytes_.data() + recorded.offset, recorded.size);
-    const std::optional<std::string_view> old_value = find_value(*before, key);
-    if (find_value(*newest, key) != old_value) return false;
-    const std::optional<std::string_view> new_value = find_value(*after, key);
-    has_absent_write |= recorded.use == EntryUse::kWrite && !old_value && !new_value;
-    if (recorded.use == EntryUse::kExclusiveLock && new_value && new_value == old_value) {
-      PageEditor(make_exclusive(access.image), access.redo)
-          .apply(
-              PatchValue{.index = static_cast<std::uint16_t>(access.image->find_lower_bound(key))});
-    }
-    return (new_value == old_value && recorded.use != EntryUse::kWrite) ||
-           replace_entry({make_exclusive(access.image), access.redo}, key, new_value);
+    if (!has_same_entry(*newest, *before, key)) return false;
+    return has_same_entry(*after, *before, key) ||
+           replace_entry({make_exclusive(access.image), access.redo}, key, *after);
   });
-  // The redo must still show that a key was inserted and erased again.
-  return is_rebased && (!has_absent_write || uses_entries(access.redo) || !uses_entries(old_redo));
 }
 
 }  // namespace quorate

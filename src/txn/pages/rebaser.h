@@ -4,7 +4,6 @@
 
 #include <string>
 
-#include "btree/entry_tracking.h"
 #include "writer/writer.h"
 
 namespace quorate {
@@ -16,11 +15,6 @@ class Rebaser {
  public:
   // Records that the execution has read or written the entry of key.
   void record_key(TreeId tree, std::string_view key);
-  // Records that it has locked, replaced or erased that entry, which the redo must show even if the
-  // value is the same in the end.
-  void mark_last_key_used(EntryUse use) {
-    if (!keys_.empty()) keys_.back().use = use;
-  }
   // Records that it depends on more of the tree's leaves than those entries.
   void exclude_tree(TreeId tree);
   void record_leaf(PageRead leaf);
@@ -35,7 +29,6 @@ class Rebaser {
     TreeId tree = PageId::kNone;
     std::uint32_t offset = 0;
     std::uint32_t size = 0;
-    EntryUse use = EntryUse::kNone;
   };
 
   // Returns false once the execution is too large to be rebased.

@@ -3,10 +3,8 @@
 namespace quorate {
 namespace {
 
-// An image can fail the holders of all named locks on its rows, so a small transaction keeps more
-// redo per page than an image would take.
-constexpr std::size_t kSmallPageCount = 256;
-constexpr std::size_t kMaxSmallTransactionRedoBytes = 3 * kPageBytes;
+// Beyond this, the image of a page with typical stamps is smaller.
+constexpr std::size_t kMaxPageRedoBytes = kPageBytes + kPageBytes / 4;
 
 PageAccess make_read(const LeafRead& read) {
   return {.page = read.page,
@@ -39,6 +37,7 @@ bool WriteBuffer::add_to_write_set(TreeId tree, const PageHandle& handle, bool i
         {.page = handle.id, .previous = is_new ? std::nullopt : std::optional(page)});
   }
   page.generation = generation_;
+  ++page.exclusive_use_count;
   if (is_new || page.access.kind == RecordKind::kRead) {
     page.access = {.page = handle.id,
                    .tree = tree,
@@ -53,10 +52,8 @@ bool WriteBuffer::add_to_write_set(TreeId tree, const PageHandle& handle, bool i
 
 PageEditor WriteBuffer::edit_page(PageId page) {
   BufferedPage& buffered = pages_.at(page);
-  if (buffered.access.redo.size() >
-      (pages_.size() <= kSmallPageCount ? kMaxSmallTransactionRedoBytes : kPageBytes)) {
+  if (buffered.access.redo.size() > kMaxPageRedoBytes) {
     buffered.needs_image = true;
-    buffered.locks_all_entries |= uses_entries(buffered.access.redo);
     buffered.access.redo.clear();
   }
   return {make_exclusive(buffered.access.image), buffered.access.redo};
@@ -152,11 +149,11 @@ Result<void> WriteBuffer::run_before_empty_savepoints(absl::FunctionRef<Result<v
 }
 
 PageAccess WriteBuffer::finish_page(BufferedPage& page) {
-  if (page.needs_image) {
-    page.locks_all_entries |= uses_entries(page.access.redo);
-    page.access.redo = encode_page_image(*page.access.image);
+  if (page.access.kind == RecordKind::kWrite && page.exclusive_use_count == 0) {
+    PageEditor(make_exclusive(page.access.image), page.access.redo)
+        .apply(RecordUse{0, EntryUse::kSharedLeafVersion});
   }
-  if (page.locks_all_entries) mark_all_entries_used(page.access.redo);
+  if (page.needs_image) page.access.redo = encode_page_image(*page.access.image);
   return std::move(page.access);
 }
 

@@ -35,7 +35,8 @@ class WriteBuffer {
 
   // Each requires a preceding add_to_write_set with no savepoint in between.
   PageEditor edit_page(PageId page);
-  void lock_all_entries(PageId page) { pages_.at(page).locks_all_entries = true; }
+  // Declares that this add_to_write_set was for a shared lock.
+  void record_shared_lock(PageId page) { --pages_.at(page).exclusive_use_count; }
 
   // A split is also a shortcut, until it is rolled back.
   void add_split(Separator separator);
@@ -58,9 +59,6 @@ class WriteBuffer {
 
   // Increases with each savepoint and rollback.
   [[nodiscard]] std::uint64_t get_generation() const { return generation_; }
-  [[nodiscard]] std::uint64_t get_generation(SavepointId savepoint) const {
-    return savepoints_.at(static_cast<std::size_t>(savepoint)).generation;
-  }
   // A rollback undoes all writes from this generation on, or none of them.
   [[nodiscard]] std::uint64_t get_savepoint_generation() const {
     return savepoints_.empty() ? first_generation_ : savepoints_.back().generation;
@@ -77,9 +75,10 @@ class WriteBuffer {
     PageAccess access;
     // The redo is incomplete, because a page image is smaller.
     bool needs_image = false;
-    bool locks_all_entries = false;
     // The page must be validated even if its writes are rolled back.
     bool was_read = false;
+    // The calls of add_to_write_set, except those for shared locks.
+    std::uint64_t exclusive_use_count = 0;
     // The generation in which the previous state was last saved for rollback.
     std::uint64_t generation = 0;
   };

@@ -46,6 +46,11 @@ Result<std::optional<std::string>> KeyRead::find_changed_key(ReadView& view, Rea
   const EntryPosition before = TRY(find_position(view, tree, key));
   const bool existed = before.has_key(key);
   if (existed != after.has_key(key)) return key;
+  if (existed && is_key_check() &&
+      after.page.image->get_stamp(after.index)
+          .is_key_locked_since(before.page.image->get_stamp(before.index))) {
+    return key;
+  }
   if (existed && kind != Kind::kPresence &&
       before.page.image->get_value(before.index) != after.page.image->get_value(after.index)) {
     return key;

@@ -25,7 +25,7 @@ const PageAccess* find_write(const Attempt& attempt, PageId page) {
 }
 
 bool affects_key(const PageAccess& write, std::string_view key) {
-  return find_value(*write.base_image, key) != find_value(*write.image, key);
+  return !has_same_entry(*write.base_image, *write.image, key);
 }
 
 PendingCommit make_pending_commit(const AttemptRef& attempt) {

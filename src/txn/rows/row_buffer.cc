@@ -145,8 +145,8 @@ std::vector<const RowBuffer::Write*> RowBuffer::list_last_writes() const {
   return writes;
 }
 
-void RowBuffer::add_write(TreeId tree, std::string_view key,
-                          std::optional<std::string_view> value) {
+void RowBuffer::add_write(TreeId tree, std::string_view key, std::optional<std::string_view> value,
+                          bool is_row) {
   std::pmr::polymorphic_allocator<char> allocator(&memory_);
   const auto copy_bytes = [&](std::string_view bytes) {
     char* const copy = allocator.allocate(bytes.size());
@@ -154,7 +154,8 @@ void RowBuffer::add_write(TreeId tree, std::string_view key,
     bytes_ += bytes.size();
     return std::string_view(copy, bytes.size());
   };
-  Write& write = *allocator.new_object<Write>(Write{.tree = tree, .index = writes_.size()});
+  Write& write =
+      *allocator.new_object<Write>(Write{.tree = tree, .index = writes_.size(), .is_row = is_row});
   bytes_ += sizeof(Write);
   write.key = copy_bytes(key);
   if (value) write.value = copy_bytes(*value);

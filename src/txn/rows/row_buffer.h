@@ -27,9 +27,12 @@ class RowBuffer {
     std::size_t index = 0;
     // The previous write of the same key. Set only in a tree that has been searched.
     const Write* previous = nullptr;
+    // It is a table row. Of the derived entries, only those with a value have stamps.
+    bool is_row = false;
 
     Result<void> apply_to(Transaction& target) const {
-      return target.write_derived(tree, key, value);
+      return is_row && value ? target.put(tree, key, *value)
+                             : target.write_derived(tree, key, value);
     }
   };
 
@@ -44,7 +47,8 @@ class RowBuffer {
   // Returns the last write of each key, ordered by tree and key.
   [[nodiscard]] std::vector<const Write*> list_last_writes() const;
 
-  void add_write(TreeId tree, std::string_view key, std::optional<std::string_view> value);
+  void add_write(TreeId tree, std::string_view key, std::optional<std::string_view> value,
+                 bool is_row = false);
 
   // Makes find_write and overlay_cursor ignore all but the first write_count writes, if it is set.
   void limit_visible_writes(std::optional<std::size_t> write_count) {

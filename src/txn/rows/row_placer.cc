@@ -8,7 +8,6 @@
 #include "btree/split.h"
 #include "txn/conflict_error.h"
 #include "txn/internal_trees.h"
-#include "txn/locks/key_markers.h"
 
 namespace quorate {
 namespace {
@@ -99,6 +98,7 @@ Result<void> RowPlacer::place_rows(PageTransaction& target) {
   TRY(target.apply_sorted_writes(writes_, [&](const RowBuffer::Write& write) {
     return check_absent_key(write, target.get_view());
   }));
+  TRY(transaction_.log_key_locks(target));
   return transaction_.log_shared_locks(target);
 }
 
@@ -111,7 +111,7 @@ Result<void> RowPlacer::check_reads(PageTransaction& target, bool requires_same_
     TRY(check_leaves(read, target.get_view()));
   }
   for (const KeyRead& read : reads) {
-    if (!is_replayed && read.on_leaf_conflict == kIsolate) TRY(check_watch(read, target));
+    if (!is_replayed && read.on_leaf_conflict == kIsolate) TRY(check_stamp(read, target));
   }
   const bool omits_leaf_check = has_unchecked_leaf(target.get_view());
   const bool compares_all_reads = requires_same_reads || (omits_leaf_check && is_replayed);
@@ -226,7 +226,7 @@ Result<void> RowPlacer::check_leaves(const KeyRead& read, ReadView& new_view) {
     if (read.follows_leaf_change) return record_conflict(read.tree, leaf.page);
     if (leaf.page == restructured_leaf_ || new_view.has_version(leaf)) continue;
     if (!TRY(is_only_restructured(view_, new_view, read.tree, leaf.page))) {
-      if (TRY(has_only_compatible_locks(services_, view_, new_view, read, leaf))) continue;
+      if (TRY(has_only_compatible_locks(view_, new_view, read, leaf))) continue;
       return record_conflict(read.tree, leaf.page);
     }
     PROBE("txn.placed_after_restructuring");
@@ -236,19 +236,16 @@ Result<void> RowPlacer::check_leaves(const KeyRead& read, ReadView& new_view) {
 }
 
 // Of two concurrent transactions that write or lock one row, at most one commits.
-Result<void> RowPlacer::check_watch(const KeyRead& read, PageTransaction& target) {
+Result<void> RowPlacer::check_stamp(const KeyRead& read, PageTransaction& target) {
   TRY(target.check_for_interrupt());
   TRY(check_schema(read.tree));
   ReadView& new_view = target.get_view();
   if (read.has_same_leaves(new_view)) return {};
-  const auto [leaf, index] = TRY(find_position(new_view, read.tree, read.range.begin));
-  if (transaction_.get_isolated_key(read).watch->is_unused_until({leaf.id, leaf.version, index},
-                                                                 read.mode)) {
-    return {};
-  }
-  // A speculation has no redo.
-  if (new_view.is_speculative()) return new_view.request_restart();
-  PROBE("txn.watched_row_used");
+  const PageHandle leaf = TRY(find_position(new_view, read.tree, read.range.begin)).page;
+  const EntryStamp& locked_stamp = transaction_.get_isolated_key(read).stamp;
+  const std::optional<EntryStamp> stamp = find_stamp(*leaf.image, read.range.begin);
+  if (stamp && !has_conflicting_use(locked_stamp, *stamp, read.mode)) return {};
+  PROBE("txn.locked_row_used");
   return record_conflict(read.tree, leaf.id, &read);
 }
 
@@ -298,13 +295,6 @@ Result<std::optional<std::string>> RowPlacer::find_changed_key(const KeyRead& re
   TRY(target.check_for_interrupt());
   TRY(check_schema(read.tree));
   if (read.has_same_leaves(new_view)) return std::nullopt;
-  if (read.is_key_check()) {
-    const TreeKey marker = locate_marker(read.tree, read.range.begin);
-    if (TRY(has_key_marker_changed(view_, new_view, marker)) ||
-        services_.marker_notices.has_changed_since(marker, view_.get_snapshot())) {
-      return read.range.begin;
-    }
-  }
   return read.find_changed_key(view_, new_view, target);
 }
 

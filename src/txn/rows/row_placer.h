@@ -68,7 +68,7 @@ class RowPlacer {
   Result<void> check_searches(PageTransaction& target, bool checks_all);
   Result<void> check_schema(TreeId tree);
   Result<void> check_leaves(const KeyRead& read, ReadView& new_view);
-  Result<void> check_watch(const KeyRead& read, PageTransaction& target);
+  Result<void> check_stamp(const KeyRead& read, PageTransaction& target);
   Result<void> move_generated_key(const KeyRead& read, PageTransaction& target);
   Result<void> check_absent_key(const RowBuffer::Write& write, ReadView& new_view);
   Result<void> check_keys(const KeyRead& read, PageTransaction& target);

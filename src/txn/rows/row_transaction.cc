@@ -158,20 +158,13 @@ void RowTransaction::mark_validated_reads() {
 }
 
 Result<bool> RowTransaction::isolate_key(TreeId tree, std::string_view key,
-                                         const std::shared_ptr<const RowWatch>& watch) {
-  const EntryPosition origin = TRY(find_position(pages_->get_view(), tree, key));
-  const EntryUse use =
-      origin.has_key(key)
-          ? watch->find_earlier_use({origin.page.id, origin.page.version, origin.index})
-          : EntryUse::kUnknown;
-  if (!options_.is_read_committed) {
-    if (use == EntryUse::kWrite) return false;
-    // If no read has changed, the result is that of a snapshot after the possible write.
-    validates_first_statement_ |= use == EntryUse::kUnknown;
-  }
+                                         const EntryStamp& stamp) {
+  const PageRef leaf = TRY(find_position(pages_->get_view(), tree, key)).page.image;
+  const EntryStamp earlier_stamp = find_stamp(*leaf, key).value_or(EntryStamp());
+  if (!options_.is_read_committed && stamp.is_written_since(earlier_stamp)) return false;
   isolated_keys_.try_emplace({tree, std::string(key)},
-                             IsolatedKey{isolated_keys_.size(), reads_.get_next_number(), watch,
-                                         use > EntryUse::kSharedLock});
+                             IsolatedKey{isolated_keys_.size(), reads_.get_next_number(), stamp,
+                                         stamp.is_exclusively_locked_since(earlier_stamp)});
   return true;
 }
 
@@ -422,7 +415,7 @@ Result<bool> RowTransaction::write_if(KeyRead read, std::string_view key,
     if (!is_written) logged.on_leaf_conflict = kIgnore;
   }
   validates_later_reads_ |= is_written && !value;
-  if (is_written) TRY(write_derived(tree, key, value));
+  if (is_written) TRY(write_entry({.tree = tree, .key = key, .value = value, .is_row = true}));
   return is_written;
 }
 
@@ -475,12 +468,33 @@ Result<bool> RowTransaction::erase(TreeId tree, std::string_view key) {
 
 Result<void> RowTransaction::write_derived(TreeId tree, std::string_view key,
                                            std::optional<std::string_view> value) {
+  return write_entry({.tree = tree, .key = key, .value = value});
+}
+
+Result<void> RowTransaction::write_entry(const RowBuffer::Write& write) {
   TRY(enforce_limits());
   has_tried_to_write_ = has_row_lock_ = true;
   reads_.end_read();
-  if (!is_buffering_) return pages_->write_derived(tree, key, value);
-  if (value) TRY(check_entry_size(key, *value));
-  writes_.add_write(tree, key, value);
+  if (!is_buffering_) return write.apply_to(*pages_);
+  if (write.value) TRY(check_entry_size(write.key, *write.value));
+  writes_.add_write(write.tree, write.key, write.value, write.is_row);
+  return {};
+}
+
+Result<void> RowTransaction::lock_key(TreeId tree, std::string_view key) {
+  TRY(enforce_limits());
+  guards_.record_lock(tree, key, RowLockKind::kKeyUpdate);
+  reads_.end_read();
+  if (!is_buffering_) return pages_->log_key_lock(tree, key);
+  key_locks_.push_back({tree, std::string(key)});
+  return key_locks_.size() > services_.limits.max_logged_read_count ? stop_buffering()
+                                                                    : Result<void>();
+}
+
+Result<void> RowTransaction::log_key_locks(PageTransaction& target) const {
+  for (const auto& [tree, key] : key_locks_) {
+    TRY(target.log_key_lock(tree, key));
+  }
   return {};
 }
 
@@ -578,6 +592,10 @@ Result<void> RowTransaction::move_to_pages() {
     while (applied.write_count < end.write_count) {
       TRY(writes_.get_write(applied.write_count++).apply_to(*pages_));
     }
+    while (applied.key_lock_count < end.key_lock_count) {
+      const auto& [tree, key] = key_locks_[applied.key_lock_count++];
+      TRY(pages_->log_key_lock(tree, key));
+    }
     while (applied.altered_tree_count < end.altered_tree_count) {
       pages_->mark_schema_change(altered_trees_[applied.altered_tree_count++]);
     }
@@ -587,8 +605,9 @@ Result<void> RowTransaction::move_to_pages() {
     TRY(apply_until(savepoint));
     pages_->create_savepoint();
   }
-  return apply_until(
-      {.write_count = writes_.get_write_count(), .altered_tree_count = altered_trees_.size()});
+  return apply_until({.write_count = writes_.get_write_count(),
+                      .altered_tree_count = altered_trees_.size(),
+                      .key_lock_count = key_locks_.size()});
 }
 
 // --- Savepoints ---
@@ -596,7 +615,7 @@ Result<void> RowTransaction::move_to_pages() {
 SavepointId RowTransaction::create_savepoint() {
   if (!is_buffering_) pages_->create_savepoint();
   savepoints_.push_back({reads_.get_next_number(), writes_.get_write_count(), altered_trees_.size(),
-                         isolated_keys_.size(), shared_locks_.size()});
+                         isolated_keys_.size(), shared_locks_.size(), key_locks_.size()});
   const SavepointId savepoint{savepoints_.size() - 1};
   shared_lock_markers_.create_savepoint(savepoint);
   return savepoint;
@@ -610,6 +629,7 @@ void RowTransaction::roll_back_to(SavepointId savepoint) {
   writes_.roll_back_to(target.write_count);
   altered_trees_.resize(target.altered_tree_count);
   shared_locks_.resize(target.shared_lock_count);
+  key_locks_.resize(target.key_lock_count);
   guards_.handle_rollback();
   shared_lock_markers_.roll_back_to(savepoint);
   if (isolated_keys_.size() > target.isolated_key_count) {

@@ -20,11 +20,11 @@ class RowTransaction final : public Transaction {
  public:
   struct IsolatedKey {
     std::size_t earlier_key_count = 0;
-    // The watch does not cover the reads before this one.
+    // The named lock does not cover the reads before this one.
     std::uint64_t first_read_number = 0;
-    std::shared_ptr<const RowWatch> watch;
-    // Another transaction may have written or exclusively locked the row between the snapshot and
-    // the start of watch.
+    // That of the row when the lock was acquired.
+    EntryStamp stamp;
+    // Another transaction has written or exclusively locked the row between the snapshot and stamp.
     bool has_earlier_use = false;
   };
 
@@ -84,8 +84,8 @@ class RowTransaction final : public Transaction {
   Result<bool> insert_derived(TreeId tree, std::string_view key, std::string_view value) override;
   Result<void> write_derived(TreeId tree, std::string_view key,
                              std::optional<std::string_view> value) override;
-  Result<bool> isolate_key(TreeId tree, std::string_view key,
-                           const std::shared_ptr<const RowWatch>& watch) override;
+  Result<bool> isolate_key(TreeId tree, std::string_view key, const EntryStamp& stamp) override;
+  Result<void> lock_key(TreeId tree, std::string_view key) override;
   Result<void> record_shared_lock(TreeId tree, std::uint32_t relation_id,
                                   std::optional<std::string_view> key) override;
   void record_row_lock(TreeId tree, std::string_view key, RowLockKind kind) override {
@@ -146,6 +146,9 @@ class RowTransaction final : public Transaction {
   // Adds the shared locks that the redo must show to target. Requires finish_execution.
   Result<void> log_shared_locks(PageTransaction& target) const;
 
+  // Likewise for the buffered calls of lock_key.
+  Result<void> log_key_locks(PageTransaction& target) const;
+
   // Makes target validate what the plain reads depend on, and set the markers of the shared locks.
   // Fails with kSerializationFailure if a plain read is stale, or should have been validated.
   Result<void> confirm_plain_reads_in(PageTransaction& target);
@@ -185,6 +188,7 @@ class RowTransaction final : public Transaction {
     std::size_t altered_tree_count = 0;
     std::size_t isolated_key_count = 0;
     std::size_t shared_lock_count = 0;
+    std::size_t key_lock_count = 0;
   };
 
   // The current statement, if it may have plain reads.
@@ -225,6 +229,7 @@ class RowTransaction final : public Transaction {
   // Like read_key, and then writes value if key is present, or absent, as expected.
   Result<bool> write_if(KeyRead read, std::string_view key, std::optional<bool> expects_key,
                         std::optional<std::string_view> value);
+  Result<void> write_entry(const RowBuffer::Write& write);
   Result<bool> insert_key(TreeId tree, std::string_view key, std::string_view value,
                           KeyRead::LeafConflict on_leaf_conflict);
 
@@ -299,6 +304,7 @@ class RowTransaction final : public Transaction {
   bool has_stale_search_ = false;
   absl::btree_map<TreeKey, IsolatedKey> isolated_keys_;
   std::vector<SharedRowLock> shared_locks_;
+  std::vector<TreeKey> key_locks_;
   LockGuards guards_{services_, fiber_};
   SharedLockMarkers shared_lock_markers_;
 };

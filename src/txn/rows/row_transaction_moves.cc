@@ -150,7 +150,7 @@ Result<void> RowTransaction::compare_with_first_snapshot(KeyRead& read) {
     unchanged_leaf_ = page;
     return {};
   }
-  if (TRY(has_only_compatible_locks(services_, first_view, view, read, leaf))) return {};
+  if (TRY(has_only_compatible_locks(first_view, view, read, leaf))) return {};
   read.follows_leaf_change = true;
   read.leaves = {leaf};
   return {};

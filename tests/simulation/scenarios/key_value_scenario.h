@@ -47,13 +47,13 @@ class KeyValueScenario : public Scenario {
 
   // Does for a transaction of writer A what the acquisition of a named row lock does.
   Result<void> isolate_key(Transaction& transaction, TreeId tree, std::string_view key) {
-    std::shared_ptr<const RowWatch> watch;
+    std::optional<EntryStamp> stamp;
     TRY(get_cluster().find_writer(kWriterA)->engine.create_runner()->run_one_shot(
         {}, [&](Transaction& acquisition) -> Result<void> {
-          watch = TRY(acquisition.watch_row(tree, key));
+          stamp = TRY(acquisition.get_stamp(tree, key, ReadMode::kValidated));
           return {};
         }));
-    TRY(transaction.isolate_key(tree, key, watch));
+    if (stamp) TRY(transaction.isolate_key(tree, key, *stamp));
     return {};
   }
 

@@ -111,18 +111,18 @@ TEST_P(RowLockHolderTest, RepeatableReadRefusesARowThatWasWrittenSinceTheSnapsho
   }
 }
 
-TEST_P(RowLockHolderTest, ValidatesAllReadsIfTheRedoSinceTheSnapshotIsUnknown) {
-  for (const bool changes_read : {true, false}) {
+TEST_P(RowLockHolderTest, PageImageShowsWhichRowsWereWrittenSinceTheSnapshot) {
+  const std::string_view refusal = GetParam().ends_with("NOWAIT") ? "ERROR 40001" : "SELECT 0";
+  for (const int job_id : {1, 2}) {
     strong_reader_.run_statements("BEGIN; TABLE depots");
     peer_.run_statements(
-        fmt::format("UPDATE jobs SET note = note; UPDATE depots SET id = 2 WHERE {}; {}",
-                    changes_read, make_page_rewrite()));
+        fmt::format("UPDATE jobs SET note = note WHERE id = {}; UPDATE depots SET id = id + 1; {}",
+                    job_id, make_page_rewrite()));
     EXPECT_EQ(
         strong_reader_.execute_query(fmt::format("SELECT FROM jobs WHERE id = 2 {}", GetParam()))
             .back(),
-        "SELECT 1");
-    EXPECT_THAT(strong_reader_.execute_query("COMMIT"),
-                has_responses(changes_read ? "ERROR 40001" : "COMMIT"));
+        job_id == 2 ? refusal : "SELECT 1");
+    strong_reader_.run_statements("COMMIT");
   }
 }
 

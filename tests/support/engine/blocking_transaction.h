@@ -142,12 +142,15 @@ class BlockingTransaction final : public Transaction, public TransactionWrapper 
   bool enforce_leaf_conflicts() override {
     return caller_.run_call([&] { return target_.enforce_leaf_conflicts(); });
   }
-  Result<std::shared_ptr<const RowWatch>> watch_row(TreeId tree, std::string_view key) override {
-    return run_operation([&] { return target_.watch_row(tree, key); });
+  Result<void> lock_key(TreeId tree, std::string_view key) override {
+    return run_operation([&] { return target_.lock_key(tree, key); });
   }
-  Result<bool> isolate_key(TreeId tree, std::string_view key,
-                           const std::shared_ptr<const RowWatch>& watch) override {
-    return caller_.run_call([&] { return target_.isolate_key(tree, key, watch); });
+  Result<std::optional<EntryStamp>> get_stamp(TreeId tree, std::string_view key,
+                                              ReadMode mode) override {
+    return run_operation([&] { return target_.get_stamp(tree, key, mode); });
+  }
+  Result<bool> isolate_key(TreeId tree, std::string_view key, const EntryStamp& stamp) override {
+    return caller_.run_call([&] { return target_.isolate_key(tree, key, stamp); });
   }
   Result<bool> may_have_written(TreeId tree, std::string_view key) override {
     return caller_.run_call([&] { return target_.may_have_written(tree, key); });

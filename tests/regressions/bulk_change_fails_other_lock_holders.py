@@ -1,6 +1,6 @@
 """A transaction that rewrites one job many times fails the holder of another job on that page.
 
-Its redo is replaced by a page image, which counts as a write of every row. --control rewrites the
+Its redo is replaced by a page image, which counted as a write of every row. --control rewrites the
 job only twice.
 """
 import argparse
