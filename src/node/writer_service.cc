@@ -2,6 +2,7 @@
 #include "node/sql_threads.h"
 #include "page/page_threading.h"
 #include "pgwire/server.h"
+#include "platform/io_scheduler.h"
 #include "platform/tcp.h"
 #include "runtime/time_slice.h"
 #include "sql/context/sql_metrics.h"
@@ -22,7 +23,9 @@ EngineOptions get_engine_options(const NodeEnvironment& environment) {
   const std::size_t cache_mb = environment.options.cache_mb.value_or(
       config.writer_cache_mb.value_or(get_default_writer_cache_mb(1)));
   const std::chrono::seconds delay(config.replace_after_s.value_or(kDefaultReplaceAfterSeconds));
+  const IoScheduler& scheduler = environment.loop.get_io_scheduler();
   return {.cache_bytes = cache_mb << 20U,
+          .load_conditions = {.is_cpu_bound = [&scheduler] { return scheduler.is_cpu_bound(); }},
           .membership = {.replacement_delay = delay},
           .monitor = {.is_shared = get_thread_plan(environment).thread_count > 1}};
 }

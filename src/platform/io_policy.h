@@ -33,11 +33,16 @@ struct IoLoad {
   double available_cores = 0;
   // Whether client requests usually had to wait for a later iteration.
   bool has_backlog = false;
+  // Whether the loop has ever had a client connection, unlike that of a storage node.
+  bool serves_clients = true;
 };
 
 inline constexpr std::size_t kMaxIoThreadCount = 4;
 
 // core_count is the number of cores that the process may use.
 [[nodiscard]] IoPlan choose_io_plan(const IoLoad& load, std::size_t core_count);
+
+// Returns whether the loop or its machine is nearly saturated, so that less work shortens queues.
+[[nodiscard]] bool lacks_cpu_time(const IoLoad& load, std::size_t core_count);
 
 }  // namespace quorate

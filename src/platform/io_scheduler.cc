@@ -52,6 +52,7 @@ IoScheduler::IoScheduler(EpollEventLoop& loop, std::size_t core_count)
 IoScheduler::~IoScheduler() = default;
 
 IoScheduler::Assignment IoScheduler::add_socket(FileDescriptor descriptor, PeerKind peer_kind) {
+  serves_clients_ |= peer_kind == PeerKind::kClient;
   Assignment assignment{.socket = std::make_shared<BufferedSocket>(
                             std::move(descriptor),
                             peer_kind == PeerKind::kClient ? kClientBufferBytes : kNodeBufferBytes,
@@ -125,7 +126,9 @@ void IoScheduler::record_iteration(MonotonicTime now, bool has_backlog) {
   ++window_.iteration_count;
   window_.backlog_iteration_count += has_backlog ? 1 : 0;
   if (now - window_.start < kLoadWindow) return;
-  apply_plan(choose_io_plan(measure_load(now), core_count_));
+  const IoLoad load = measure_load(now);
+  is_cpu_bound_ = lacks_cpu_time(load, core_count_);
+  apply_plan(choose_io_plan(load, core_count_));
 }
 
 // Uses CPU time, because a loop whose one client runs on the same core never has to wait.
@@ -139,7 +142,8 @@ IoLoad IoScheduler::measure_load(MonotonicTime now) {
   return {.loop_cores = (window_.loop_work_time - ended.loop_work_time) / elapsed_time,
           .io_cores = (window_.io_work_time - ended.io_work_time) / elapsed_time,
           .available_cores = core_meter_.measure(now),
-          .has_backlog = 2 * ended.backlog_iteration_count > ended.iteration_count};
+          .has_backlog = 2 * ended.backlog_iteration_count > ended.iteration_count,
+          .serves_clients = serves_clients_};
 }
 
 void IoScheduler::apply_plan(const IoPlan& plan) {

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -49,6 +50,8 @@ class IoScheduler {
   // has_backlog tells whether client requests had to wait for this iteration.
   void record_iteration(MonotonicTime now, bool has_backlog);
 
+  // Returns lacks_cpu_time for the recent load. Thread-safe.
+  [[nodiscard]] bool is_cpu_bound() const { return is_cpu_bound_; }
   [[nodiscard]] bool is_offloading() const { return plan_.thread_count > 0; }
   [[nodiscard]] WaitStrategy get_loop_wait_strategy() const;
 
@@ -77,6 +80,8 @@ class IoScheduler {
   EpollEventLoop& loop_;
   std::size_t core_count_;
   std::uint32_t next_sequence_ = 0;
+  bool serves_clients_ = false;
+  std::atomic<bool> is_cpu_bound_ = false;
   LoadWindow window_;
   AvailableCoreMeter core_meter_;
   IoPlan plan_;

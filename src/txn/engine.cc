@@ -12,6 +12,7 @@ Engine::Engine(const Topology& topology, Slot slot, EngineOptions options, Event
       shard_compactor_(services_, options.merge_delay),
       membership_controller_(services_, options.membership) {
   services_.limits = options.limits;
+  writer_.get_batch_timer().set_load_conditions(std::move(options.load_conditions));
 }
 
 void Engine::start() {

@@ -15,6 +15,7 @@ struct EngineOptions {
   std::size_t spill_page_count = 2048;
   // Older snapshots expire while a storage node has less free space than its reserve.
   Duration guaranteed_snapshot_age = kMaxSnapshotAge;
+  BatchTimer::LoadConditions load_conditions;
   TransactionLimits limits;
   MembershipOptions membership;
   Monitor::Options monitor;

@@ -165,7 +165,10 @@ void CommitPipeline::tick(bool is_quorum_answering, const NodeSet& answering_nod
 
 void CommitPipeline::handle_vote_change(bool is_urgent) {
   host_.handle_attempt_changes();
-  append_entries_.request(is_urgent);
+  // An empty batch would delay the next one.
+  if (needs_entry_ || votes_.get_low_water_mark() < votes_.get_next_sequence()) {
+    append_entries_.request(is_urgent);
+  }
 }
 
 void CommitPipeline::request_entry() {

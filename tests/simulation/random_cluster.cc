@@ -41,6 +41,8 @@ ClusterOptions draw_cluster_options(FaultProfile profile, Random& random) {
                                  .change_interval = random.draw_duration(10ms, 300ms)};
   }
   if (random.draw_bool()) options.preemption_probability = random.draw_log_uniform(0.003, 0.2);
+  // A seed has too few clients for the default. The lower thresholds keep a writer loaded.
+  options.engine.load_conditions.min_attempt_count = random.draw_log_uniform(0.01, 4);
   return options;
 }
 
