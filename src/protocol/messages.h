@@ -138,6 +138,8 @@ struct AppendRequest {
   Slot slot = 0;
   LogPosition previous;
   LogEntry entry;
+  // The writer is loaded and no rival waits, so the entry may wait to share a WAL write.
+  bool is_deferrable = false;
 };
 
 // The reply to an AppendRequest, and gossip among the replicas.

@@ -27,6 +27,7 @@ bool has_read_votes(const MutableAttemptRef& attempt) {
 
 LogAppender::LogAppender(NodeContext& context, BatchTimer& batch_timer, Slot slot)
     : context_(context),
+      batch_timer_(batch_timer),
       slot_(slot),
       send_queued_notices_(batch_timer, [this] { send_queued_notices(); }) {}
 
@@ -109,12 +110,15 @@ void LogAppender::append(EntryHeader header, std::vector<MutableAttemptRef> atte
   const std::uint64_t timeout_tick =
       std::max(now + kTimeoutTicks, pending_.empty() ? 0 : pending_.back().timeout_tick) +
       encoded.size() / kBytesPerTick;
-  pending_.push_back({.request = {slot_, previous, {std::move(header), std::move(encoded)}},
-                      .position = last_header_.position,
-                      .attempts = std::move(attempts),
-                      .clock_step = clock_step,
-                      .append_tick = now,
-                      .timeout_tick = timeout_tick});
+  const bool is_deferrable =
+      batch_timer_.is_loaded() && std::ranges::none_of(attempts, &Attempt::is_urgent);
+  pending_.push_back(
+      {.request = {slot_, previous, {std::move(header), std::move(encoded)}, is_deferrable},
+       .position = last_header_.position,
+       .attempts = std::move(attempts),
+       .clock_step = clock_step,
+       .append_tick = now,
+       .timeout_tick = timeout_tick});
   send_queued_notices();
   step_delay_.sample_clock(context_.get_loop());
   send_entry(pending_.back());

@@ -73,6 +73,7 @@ class LogAppender {
   void send_queued_notices(Duration max_delay = {});
 
   NodeContext& context_;
+  const BatchTimer& batch_timer_;
   Slot slot_;
   std::vector<NodeId> other_writers_;
   bool is_sending_ = false;

@@ -20,7 +20,11 @@ LogSync::LogSync(NodeContext& context, BatchTimer& batch_timer, ReplicaRanking& 
 std::uint64_t LogSync::request_round() {
   requested_round_ = prober_.get_next_round();
   // Overlapping rounds wait for the batch, whose frames they then share.
-  start_requested_round_.request(/*is_urgent=*/prober_.get_outstanding_count() == 0);
+  if (prober_.get_outstanding_count() == 0) {
+    start_requested_round_.request_soon();
+  } else {
+    start_requested_round_.request(/*is_urgent=*/false);
+  }
   return requested_round_;
 }
 

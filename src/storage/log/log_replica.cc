@@ -155,10 +155,15 @@ void LogReplica::handle(NodeId sender, const EpochRequest& request) {
 
 void LogReplica::handle(NodeId sender, AppendRequest request) {
   const LogPosition position = request.entry.header.position;
+  const bool is_deferrable = request.is_deferrable;
   buffered_appends_.insert(std::move(request));
   if (!restart_.is_active()) return;
   log_.raise_promise(position.epoch);
-  append_buffered_entries();
+  if (is_deferrable) {
+    wal_.run_with_deferred_write([this] { append_buffered_entries(); });
+  } else {
+    append_buffered_entries();
+  }
   if (!buffered_appends_.is_empty()) copier_.request_copy();
   publish_status(sender);
 }

@@ -141,6 +141,12 @@ void WriteAheadLog::release_files_before(FileSequence sequence) {
   }
 }
 
+void WriteAheadLog::run_with_deferred_write(absl::FunctionRef<void()> append_records) {
+  const bool was_deferred = std::exchange(is_write_deferred_, true);
+  append_records();
+  is_write_deferred_ = was_deferred;
+}
+
 void WriteAheadLog::run_when_durable(const void* owner, Task task) {
   if (pending_.frame.size() > kWalFrameHeaderBytes) {
     pending_.tasks.push_back({owner, std::move(task)});
@@ -162,8 +168,22 @@ bool WriteAheadLog::is_backlogged() const {
          pending_.tasks.size() + (writing_ ? writing_->tasks.size() : 0) > kMaxBacklogTaskCount;
 }
 
+bool WriteAheadLog::postpone_write() {
+  const Duration delay = deferred_write_time_ - loop_.get_time();
+  if (pending_.is_urgent || delay <= Duration::zero()) return false;
+  if (std::exchange(is_timer_set_, true)) return true;
+  PROBE("wal.postponed_write");
+  loop_.schedule(delay, [this] {
+    is_timer_set_ = false;
+    start_write_.request();
+  });
+  return true;
+}
+
 void WriteAheadLog::start_write() {
   if (is_suspended() || writing_ || pending_.frame.size() == kWalFrameHeaderBytes) return;
+  if (postpone_write()) return;
+  deferred_write_time_ = loop_.get_time() + kDeferredWriteInterval;
   write_start_time_ = loop_.get_time();
   seal_wal_frame(writing_.emplace(std::exchange(pending_, {})).frame, file_.sequence, file_.salt);
   write_frame();

@@ -20,6 +20,9 @@ class WriteAheadLog {
   // Numbers the files in the order of their use.
   using FileSequence = std::uint64_t;
 
+  // See journal/decisions/network-frames.md.
+  static constexpr Duration kDeferredWriteInterval = std::chrono::milliseconds(1);
+
   WriteAheadLog(EventLoop& loop, Disk& disk, std::size_t file_bytes);
 
   // Returns whether replay reads the file with that name.
@@ -44,8 +47,13 @@ class WriteAheadLog {
   template <typename WalRecord>
   void append(const WalRecord& record) {
     encode_to(pending_.frame, record);
+    pending_.is_urgent |= !is_write_deferred_;
     start_write_.request();
   }
+
+  // Calls append_records. Unless others follow, its records are not written before
+  // kDeferredWriteInterval has passed since the start of the previous write.
+  void run_with_deferred_write(absl::FunctionRef<void()> append_records);
 
   // Runs task once everything appended so far is durable, possibly inside this call.
   void run_when_durable(const void* owner, Task task);
@@ -80,6 +88,7 @@ class WriteAheadLog {
     // Space for the frame header, then records.
     std::string frame;
     std::vector<WaitingTask> tasks;
+    bool is_urgent = false;
   };
 
   struct StoredFile {
@@ -96,6 +105,8 @@ class WriteAheadLog {
   };
 
   void start_file(FileSequence sequence);
+  // Returns whether pending_ may wait, in which case a timer requests its write.
+  bool postpone_write();
   void start_write();
   // Starts the next disk operation that writing_ needs.
   void write_frame();
@@ -121,6 +132,9 @@ class WriteAheadLog {
   Batch pending_;
   std::optional<Batch> writing_;
   std::optional<MonotonicTime> write_start_time_;
+  MonotonicTime deferred_write_time_;
+  bool is_write_deferred_ = false;
+  bool is_timer_set_ = false;
 };
 
 }  // namespace quorate

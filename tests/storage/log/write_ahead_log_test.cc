@@ -118,6 +118,31 @@ class WriteAheadLogTest : public testing::Test {
   std::unique_ptr<WriteAheadLog> wal_;
 };
 
+TEST_F(WriteAheadLogTest, DeferredRecordsWaitForTheIntervalOrForAnotherRecord) {
+  constexpr Duration kInterval = WriteAheadLog::kDeferredWriteInterval;
+  std::string durable_letters;
+  const auto append_deferred_letter = [&](char letter) {
+    wal_->run_with_deferred_write([&] { wal_->append(static_cast<std::uint8_t>(letter)); });
+    wal_->run_when_durable(this, [&durable_letters, letter] { durable_letters += letter; });
+    loop_.run_until_idle();
+  };
+  append_deferred_letter('j');
+  loop_.advance(kInterval / 2);
+  append_deferred_letter('k');
+  EXPECT_EQ(durable_letters, "");
+  loop_.advance(kInterval / 2);
+  EXPECT_EQ(durable_letters, "jk");
+
+  append_deferred_letter('l');
+  write_letters("m");
+  EXPECT_EQ(durable_letters, "jkl");
+
+  loop_.advance(kInterval);
+  append_deferred_letter('n');
+  EXPECT_EQ(durable_letters, "jkln");
+  EXPECT_EQ(replay_letters(), "abcdefghijklmn");
+}
+
 TEST_F(WriteAheadLogTest, AnyFlippedBitOfAFrameWithASuccessorIsAGap) {
   for (std::size_t file_index = 0; file_index < 3; ++file_index) {
     for (std::size_t frame_index = 0; frame_index < 2; ++frame_index) {
