@@ -10,7 +10,7 @@ namespace quorate {
 // Decides when a writer's votes, log entries, notices, claims and sync_logs requests leave. They
 // leave together, in one frame per storage node. A lightly loaded writer closes up to four batches
 // per vote round trip. A loaded one closes a batch when the votes of the previous one arrive, so
-// that their log entry does not wait. See journal/decisions/network-frames.md.
+// that their log entry does not wait. See journal/decisions/batch-pacing.md.
 class BatchTimer {
  public:
   // A longer interval saves CPU time and costs latency, so a writer is loaded only while both

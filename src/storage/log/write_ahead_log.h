@@ -20,7 +20,7 @@ class WriteAheadLog {
   // Numbers the files in the order of their use.
   using FileSequence = std::uint64_t;
 
-  // See journal/decisions/network-frames.md.
+  // See journal/decisions/batch-pacing.md.
   static constexpr Duration kDeferredWriteInterval = std::chrono::milliseconds(1);
 
   WriteAheadLog(EventLoop& loop, Disk& disk, std::size_t file_bytes);
