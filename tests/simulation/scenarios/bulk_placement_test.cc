@@ -68,7 +68,8 @@ class BulkPlacementTest : public KeyValueScenario {
 };
 
 TEST_F(BulkPlacementTest, LoadersOnThreeWritersRarelyClaimLeavesOrRepeatAPlacement) {
-  constexpr std::size_t kBatchesPerClient = 40;
+  // The limits are means per batch. With 40 batches, one seed in eight exceeded them by chance.
+  constexpr std::size_t kBatchesPerClient = 100;
   constexpr std::size_t kBatchCount = 3 * kBatchesPerClient;
   std::size_t release_count = 0;
   const RuleId counter =
