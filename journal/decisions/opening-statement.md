@@ -15,7 +15,6 @@ result is that of a later arrival. It is not executed again: the snapshot is rep
 
 - The turn of a retry under `READ COMMITTED` starts there, after the round.
 - A loser leaves its position under a hash of that statement and its keys, where any connection of the writer finds it.
-- A first attempt with that hash queues too, but only while the leaf has reservations, or a turn on it had rivals in the last 100 ms.
 - A waiting commit fails as soon as its leaf changes. Its retry also reserves its other leaves that have reservations.
 - A turn with a successor on its own writer does not wait for a batch.
 - Up to four rows that an interactive loser updates together get a leaf each. A loser whose row the winner has erased too requests no split.
@@ -24,6 +23,7 @@ result is that of a later arrival. It is not executed again: the snapshot is rep
 
 `quorate_simulated_bench`, which charges nothing for CPU, with one seed and 1 to 4 s. Each cell has commits/s, the p99 in ms, and the share with `40001`.
 The first column is `320d22a4`. The second lacks the last item and the other reserved leaves. The third also has `639ef82e`, which removed most cascades.
+Both tables of this section include [turns for first attempts](#first-attempts), which were removed later and account for nearly all of the reduction in `40001`.
 
 | Load | Before | Signatures | All |
 |---|---|---|---|
@@ -47,6 +47,26 @@ On 32 idle cores, zones 1 ms apart, three alternating runs of 4 s passed the dat
 | TPC-C, 8 warehouses, 240 clients: new orders/s | 891; 874; 804 | 920; 864; 928 |
 | The same: `40001` | 73; 73; 74% | 32; 32; 32% |
 
+## First attempts
+
+In `309c874d`, a first attempt with a loser's signature queued behind the reservations of its leaf, and then had an exclusive turn of up to 70 ms.
+Other statements thus waited for an open transaction that was no retry, which the default rules out. That variant belongs to opt-in waiting, and is the
+`txn.queued_first_attempt` branch of that commit. `OpeningStatementTest.NoStatementWaitsForAFirstAttempt` fails with it.
+
+Three variants of `bb23ae1c` ran in `quorate_simulated_bench`, after 2 s of warm-up. The cells are as above.
+
+| Load | Queues, then has a turn (removed) | Does not queue (in use) | Queues, then holds nothing |
+|---|---|---|---|
+| `services`, scale 5, at 8,000/s, 1 s | 8,068; 26; 3.3% | 7,972; 25; 3.0% | 8,007; 26; 2.9% |
+| The same: p99 of each second of warm-up | 309; 34 | 475; 319 | 385; 34 |
+| `hot-rows` at 2,000/s, 3 s, seed 1 | 2,025; 39; 0.9% | 2,016; 27; 8.7% | 1,979; 134; 7.8% |
+| Seed 2 | 1,950; 22; 1.4% | 1,999; 27; 9.2% | 1,985; 240; 8.4% |
+| Seed 3 | 2,016; 30; 0.7% | 1,997; 68; 8.6% | 2,000; 214; 8.2% |
+| Seed 1, all interactive, which overloads it | 1,335; 3,326; 62% | 1,509; 3,310; 69% | 1,466; 3,244; 68% |
+| TPC-C, one warehouse, 30 interactive clients, 4 s | 446; 141; 26% | 445; 129; 73% | 444; 150; 52% |
+
+The turn saves `40001` errors, but adds no throughput. A first attempt that holds nothing after its wait usually still loses, and then queues a second time.
+
 ## What was not kept
 
 | Option | Result in the simulator, for `services` at 8,000/s |
@@ -62,6 +82,7 @@ The guess that TPC-C was limited by the CPU time of its retries was wrong: with 
 - **A turn includes both commit rounds,** because no client may see an undecided row. A warehouse commits a payment every 4.7 ms in the simulator, and about every 9 ms
   on 32 cores. Only a blind update could overlap those rounds, by returning its row count early.
 - **The holder's requests have no precedence in its writer.** In the closed loop of `services`, a transaction without conflicts took 30 ms, and each
-  promotion committed every 22 ms. Its queue then exceeds the 1 s that a statement waits, so three in four still get `40001`.
-- **A busy row that is first used after the opening statement** fails its first attempt whenever it has a queue, as in the hub transfers of the application mix.
+  promotion committed every 22 ms. Its queue then exceeds the 1 s that a statement waits.
+- **A signature does not identify a client.** One first attempt per loss can be taken for the retry, and then has its reservation.
+- **A first attempt on a busy row** fails whenever that row has a queue, as in the hub transfers of the application mix.
   In a closed loop, nearly all 900 clients wait for those rows, so the p99 stays above 1 s.

@@ -176,9 +176,9 @@ class Runner final : public TransactionRunner, private RowTransaction::LookupObs
   Result<Outcome> commit_rows(RowTransaction& transaction, RetryState& retry_state);
 
   Result<void> handle_lookup(RowTransaction& rows, TreeId tree, std::string_view key) override;
-  // Starts a turn if the transaction is a retry, or if one of keys has a queue of reservations.
+  // Starts a turn if the transaction has the signature of a loser whose retry has not started.
   Result<void> match_recent_losses(RowTransaction& rows, std::span<const TreeKey> keys);
-  void adopt_retry(RecentLoss& loss);
+  void adopt_retry(std::uint64_t signature);
   // Waits for the pages of retry_state_, if any, and then replaces the snapshot of rows.
   Result<void> start_turn(RowTransaction& rows);
   [[nodiscard]] std::optional<std::uint64_t> find_loss_signature(

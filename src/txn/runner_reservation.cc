@@ -1,25 +1,11 @@
-// Recognizes retries and their rivals by signature, and starts their turns at the opening
-// statement.
+// Recognizes retries by signature, and starts their turns at the opening statement.
 
 #include <algorithm>
 
 #include "base/probe.h"
-#include "btree/search.h"
 #include "txn/runner.h"
 
 namespace quorate {
-namespace {
-
-// The turn of a first attempt lasts twice this plus 10 ms at most, however slow its client is.
-constexpr Duration kMaxFirstAttemptDuration = std::chrono::milliseconds(30);
-
-Result<PageId> find_leaf(ReadView& view, const TreeKey& key) {
-  // No commit writes this key, so the search waits for none that is pending.
-  const ReadView::PointRead point_read(view, "");
-  return TRY(find_position(view, key.tree, key.key)).page.id;
-}
-
-}  // namespace
 
 Result<void> Runner::begin_query(Transaction& transaction, std::uint64_t fingerprint,
                                  bool may_wait) {
@@ -49,39 +35,24 @@ Result<void> Runner::handle_lookup(RowTransaction& rows, TreeId tree, std::strin
 
 Result<void> Runner::match_recent_losses(RowTransaction& rows, std::span<const TreeKey> keys) {
   if (!retry_state_.pages.empty()) return {};
-  RecentLosses& losses = services_.recent_losses;
   for (const TreeKey& key : keys) {
-    const std::uint64_t signature = signature_.hash_key(key);
-    std::optional<RecentLoss> loss = losses.take_loss(signature);
-    if (!loss) continue;
-    adopt_retry(*loss);
-    const PageId leaf = TRY(find_leaf(rows.get_pages().get_view(), key));
-    const MonitorScope lock = writer_.acquire_lock();
-    if (retry_state_.pages.empty()) {
-      if (!services_.scheduler.has_reservation(leaf)) continue;
-      PROBE("txn.queued_first_attempt");
-      retry_state_.pages = {leaf};
-      retry_state_.duration =
-          std::max(retry_state_.duration, std::min(loss->duration, kMaxFirstAttemptDuration));
-    }
-    losses.set_expiry_time(signature, writer_.get_context().get_time() + kRetryWindow);
-    return start_turn(rows);
+    adopt_retry(signature_.hash_key(key));
+    if (!retry_state_.pages.empty()) return start_turn(rows);
   }
-  if (std::optional<RecentLoss> loss = losses.take_loss(signature_.hash_all_keys())) {
-    adopt_retry(*loss);
-  }
+  adopt_retry(signature_.hash_all_keys());
   return start_turn(rows);
 }
 
-void Runner::adopt_retry(RecentLoss& loss) {
-  if (!loss.retry) return;
+void Runner::adopt_retry(std::uint64_t signature) {
+  std::optional<PendingRetry> retry = services_.recent_losses.take_retry(signature);
+  if (!retry) return;
   PROBE("txn.retried_on_other_connection");
   retry_state_.is_retry = true;
-  retry_state_.priority = std::min(retry_state_.priority, loss.retry->priority);
-  retry_state_.duration = loss.duration;
-  retry_state_.loss_count = loss.retry->loss_count;
-  retry_state_.pages = std::move(loss.retry->pages);
-  retry_state_.validated_pages = std::move(loss.retry->validated_pages);
+  retry_state_.priority = std::min(retry_state_.priority, retry->priority);
+  retry_state_.duration = retry->duration;
+  retry_state_.loss_count = retry->loss_count;
+  retry_state_.pages = std::move(retry->pages);
+  retry_state_.validated_pages = std::move(retry->validated_pages);
 }
 
 Result<void> Runner::start_turn(RowTransaction& rows) {
@@ -109,14 +80,13 @@ void Runner::publish_loss(RetryState& retry_state, std::optional<std::uint64_t> 
                             signature_.has_opening_statement() && !retry_state.pages.empty();
   retry_state.loss_signature = is_small ? signature : std::nullopt;
   if (!retry_state.loss_signature) return;
-  services_.recent_losses.add_loss(
-      *retry_state.loss_signature,
-      {.expiry_time = writer_.get_context().get_time() + kRetryWindow,
-       .duration = retry_state.duration,
-       .retry = PendingRetry{.priority = retry_state.priority,
-                             .loss_count = retry_state.loss_count,
-                             .pages = retry_state.pages,
-                             .validated_pages = retry_state.validated_pages}});
+  services_.recent_losses.add_loss(*retry_state.loss_signature,
+                                   {.priority = retry_state.priority,
+                                    .duration = retry_state.duration,
+                                    .loss_count = retry_state.loss_count,
+                                    .pages = retry_state.pages,
+                                    .validated_pages = retry_state.validated_pages},
+                                   writer_.get_context().get_time() + kRetryWindow);
 }
 
 }  // namespace quorate

@@ -7,14 +7,13 @@ constexpr std::size_t kMaxLossCount = 4096;
 
 }  // namespace
 
-void RecentLosses::add_loss(std::uint64_t signature, RecentLoss loss) {
+void RecentLosses::add_loss(std::uint64_t signature, PendingRetry retry,
+                            MonotonicTime expiry_time) {
   const MutexLock lock(mutex_);
   if (losses_.size() >= kMaxLossCount && !losses_.contains(signature)) return;
   RecentLoss& entry = losses_[signature];
-  if (entry.retry && (!loss.retry || entry.retry->priority < loss.retry->priority)) {
-    loss.retry = std::move(entry.retry);
-  }
-  entry = std::move(loss);
+  entry.expiry_time = expiry_time;
+  if (!entry.retry || retry.priority <= entry.retry->priority) entry.retry = std::move(retry);
 }
 
 bool RecentLosses::has_loss(std::uint64_t signature) const {
@@ -22,12 +21,11 @@ bool RecentLosses::has_loss(std::uint64_t signature) const {
   return losses_.contains(signature);
 }
 
-std::optional<RecentLoss> RecentLosses::take_loss(std::uint64_t signature) {
+std::optional<PendingRetry> RecentLosses::take_retry(std::uint64_t signature) {
   const MutexLock lock(mutex_);
   const auto entry = losses_.find(signature);
   if (entry == losses_.end()) return std::nullopt;
-  RecentLoss& loss = entry->second;
-  return RecentLoss{loss.expiry_time, loss.duration, std::exchange(loss.retry, {})};
+  return std::exchange(entry->second.retry, {});
 }
 
 void RecentLosses::cancel_retry(std::uint64_t signature, Priority priority) {
@@ -36,12 +34,6 @@ void RecentLosses::cancel_retry(std::uint64_t signature, Priority priority) {
   if (entry == losses_.end()) return;
   std::optional<PendingRetry>& retry = entry->second.retry;
   if (retry && retry->priority == priority) retry.reset();
-}
-
-void RecentLosses::set_expiry_time(std::uint64_t signature, MonotonicTime expiry_time) {
-  const MutexLock lock(mutex_);
-  const auto entry = losses_.find(signature);
-  if (entry != losses_.end()) entry->second.expiry_time = expiry_time;
 }
 
 void RecentLosses::remove_expired(MonotonicTime now) {

@@ -61,6 +61,16 @@ class OpeningStatementTest : public RunnerScenario {
     return {};
   }
 
+  // Like start_holder, but also leaves a loss whose retry has not started.
+  Result<void> start_holder_and_add_loss() {
+    TransactionRunner& runner = add_runner();
+    std::unique_ptr<Transaction> loser = TRY(begin_write(runner));
+    TRY(increment_row(*loser, hot_tree_));
+    TRY(start_holder());
+    EXPECT_FALSE(runner.commit(std::move(loser)));
+    return {};
+  }
+
   // The commit of holder_ uses its runner.
   void TearDown() override {
     run_for(2 * kLoserDuration);
@@ -98,34 +108,48 @@ TEST_F(OpeningStatementTest, RetryReservesNothingBeforeItsFirstWrite) {
   });
 }
 
-TEST_F(OpeningStatementTest, FirstAttemptQueuesOnlyWhileThereAreReservations) {
+TEST_F(OpeningStatementTest, NoStatementWaitsForAFirstAttempt) {
   run_script([&](TransactionRunner& runner) -> Result<void> {
     TRY(start_holder());
-    std::unique_ptr<Transaction> attempt = TRY(begin_write(runner));
-    TRY(increment_row(*attempt, hot_tree_));
-    EXPECT_EQ(TRY(read_key(*attempt, hot_tree_, "row")), "absent++++");
-    TRY(runner.commit(std::move(attempt)));
+    std::unique_ptr<Transaction> first_attempt = TRY(begin_write(runner));
+    TRY(increment_row(*first_attempt, hot_tree_));
+    while (holder_ != nullptr) {
+      sleep_fiber(1ms);
+    }
+    EXPECT_FALSE(TRY(is_rival_delayed()));
+    EXPECT_FALSE(runner.commit(std::move(first_attempt)));
+    return {};
+  });
+}
+
+TEST_F(OpeningStatementTest, RetryContinuesAtALaterSnapshot) {
+  run_script([&](TransactionRunner& runner) -> Result<void> {
+    TRY(start_holder_and_add_loss());
+    std::unique_ptr<Transaction> retry = TRY(begin_write(runner));
+    TRY(increment_row(*retry, hot_tree_));
+    EXPECT_EQ(TRY(read_key(*retry, hot_tree_, "row")), "absent++++");
+    TRY(runner.commit(std::move(retry)));
     return lose_transaction(runner);
   });
 }
 
 TEST_F(OpeningStatementTest, SnapshotStaysIfAnEarlierLookupHasChanged) {
   run_script([&](TransactionRunner& runner) -> Result<void> {
-    TRY(start_holder());
-    const std::unique_ptr<Transaction> attempt = TRY(begin_write(runner));
-    EXPECT_EQ(TRY(read_key(*attempt, other_tree_, "row")), "absent");
-    EXPECT_EQ(TRY(read_key(*attempt, hot_tree_, "row")), "absent++");
+    TRY(start_holder_and_add_loss());
+    const std::unique_ptr<Transaction> retry = TRY(begin_write(runner));
+    EXPECT_EQ(TRY(read_key(*retry, other_tree_, "row")), "absent");
+    EXPECT_EQ(TRY(read_key(*retry, hot_tree_, "row")), "absent++");
     return {};
   });
 }
 
 TEST_F(OpeningStatementTest, SnapshotStaysAfterAResponse) {
   run_script([&](TransactionRunner& runner) -> Result<void> {
-    TRY(start_holder());
-    std::unique_ptr<Transaction> attempt = TRY(begin_write(runner));
+    TRY(start_holder_and_add_loss());
+    std::unique_ptr<Transaction> retry = TRY(begin_write(runner));
     runner.fix_snapshot();
-    TRY(increment_row(*attempt, hot_tree_));
-    EXPECT_FALSE(runner.commit(std::move(attempt)));
+    TRY(increment_row(*retry, hot_tree_));
+    EXPECT_FALSE(runner.commit(std::move(retry)));
     return {};
   });
 }
