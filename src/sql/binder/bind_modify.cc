@@ -6,7 +6,10 @@
 #include "sql/binder/bind_index.h"
 #include "sql/binder/bind_record.h"
 #include "sql/binder/bind_select.h"
+#include "sql/binder/binder.h"
+#include "sql/binder/binding_trace.h"
 #include "sql/binder/new_row.h"
+#include "sql/parser/parser.h"
 
 namespace quorate::binder {
 namespace {
@@ -16,6 +19,29 @@ using plan::Modify;
 TriggerEvent get_trigger_event(QueryCommand command) {
   if (command == QueryCommand::kInsert) return TriggerEvent::kInsert;
   return command == QueryCommand::kUpdate ? TriggerEvent::kUpdate : TriggerEvent::kDelete;
+}
+
+Result<bool> has_routine_in_condition(StatementContext& context, const TableSchema& table,
+                                      const TriggerSchema& trigger) {
+  if (trigger.condition_sql.empty()) return false;
+  const StoredSqlScope stored_sql(context);
+  BindingTrace trace;
+  TRY(bind_trigger_condition(TRY(parse_expression(trigger.condition_sql)), context, table, &trace));
+  return !trace.routine_positions.empty();
+}
+
+// BEFORE triggers and all WHEN conditions run between the writes of the statement.
+Result<void> record_triggers(StatementState& state, const TableSchema& table, TriggerEvent event) {
+  state.plan.fires_before_triggers |= table.has_before_trigger(event);
+  for (const TriggerSchema& trigger : table.triggers) {
+    if (!trigger.is_enabled || !trigger.has_event(event)) continue;
+    const auto* routine = state.context.catalog->find_object<RoutineSchema>(trigger.routine_id);
+    const bool is_stable =
+        routine != nullptr && routine->volatility != RoutineVolatility::kVolatile;
+    state.plan.calls_stable_routine |= (trigger.is_before && is_stable) ||
+                                       TRY(has_routine_in_condition(state.context, table, trigger));
+  }
+  return {};
 }
 
 Result<const TableSchema*> resolve_target(StatementState& state, const ast::QualifiedName& name,
@@ -33,7 +59,7 @@ Result<const TableSchema*> resolve_target(StatementState& state, const ast::Qual
   }
   state.record_access((*table)->id, command);
   state.plan.is_modifying = true;
-  state.plan.fires_before_triggers |= (*table)->has_before_trigger(get_trigger_event(command));
+  TRY(record_triggers(state, **table, get_trigger_event(command)));
   state.plan.changed_tables.push_back(*table);
   state.plan.is_writing = true;
   return *table;
@@ -224,7 +250,7 @@ class InsertBinder {
 
     state_.record_access(table_.id, QueryCommand::kSelect);
     state_.record_access(table_.id, QueryCommand::kUpdate);
-    state_.plan.fires_before_triggers |= table_.has_before_trigger(TriggerEvent::kUpdate);
+    TRY(record_triggers(state_, table_, TriggerEvent::kUpdate));
     clause.old_first_slot = state_.allocate_slots(table_.columns.size());
     Scope scope{.parent = &outer_};
     TRY(add_tables(

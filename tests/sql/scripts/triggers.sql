@@ -144,3 +144,15 @@ DELETE FROM node WHERE id = 111;
 CREATE OR REPLACE TRIGGER prune AFTER DELETE ON node FOR EACH ROW EXECUTE FUNCTION delete_others();
 DELETE FROM node WHERE id = 111;
 TABLE node;
+
+-- A stable function of a trigger or its condition does not see the writes of its statement.
+CREATE TABLE tally (id int PRIMARY KEY, total int);
+CREATE FUNCTION count_tally() RETURNS bigint STABLE LANGUAGE sql AS 'SELECT count(*) FROM tally';
+CREATE FUNCTION set_total() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.total := count_tally(); RETURN NEW; END';
+CREATE TRIGGER set_total BEFORE INSERT ON tally FOR EACH ROW WHEN (count_tally() % 3 = 0) EXECUTE FUNCTION set_total();
+INSERT INTO tally VALUES (1), (2), (3) RETURNING *;
+CREATE OR REPLACE TRIGGER set_total BEFORE INSERT ON tally FOR EACH ROW EXECUTE FUNCTION set_total();
+PREPARE add_tally (int) AS INSERT INTO tally VALUES ($1), ($1 + 1) RETURNING *;
+EXECUTE add_tally(4);
+CREATE OR REPLACE FUNCTION set_total() RETURNS trigger STABLE LANGUAGE plpgsql AS 'BEGIN NEW.total := count_tally(); RETURN NEW; END';
+EXECUTE add_tally(6);
