@@ -35,6 +35,14 @@ bool is_catchable(ErrorCode code) {
          code != ErrorCode::kTransactionRollback;
 }
 
+// Includes the search of an UPDATE, a DELETE or a locking clause.
+bool reads_rows(const Plan& plan) {
+  return plan.calls_stable_routine ||
+         std::ranges::any_of(plan.accesses, [](const RelationAccess& access) {
+           return access.command != QueryCommand::kInsert;
+         });
+}
+
 }  // namespace
 
 TableAccess NestedStatementExecutor::get_nested_access() const {
@@ -184,8 +192,7 @@ Result<std::shared_ptr<CachedPlan>> NestedStatementExecutor::prepare_portal(
 Result<void> NestedStatementExecutor::start_portal(const std::shared_ptr<CachedPlan>& plan,
                                                    Portal& portal) {
   if (context_.statement->access_limit == TableAccess::kFull) {
-    if (plan && plan->kind == StatementKind::kRead && plan->plan->uses_snapshot())
-      TRY(check_snapshot_age());
+    if (plan && reads_rows(*plan->plan)) TRY(check_snapshot_age());
     const bool is_expression = plan && plan->kind == StatementKind::kRead &&
                                !plan->plan->uses_snapshot() && !scans_virtual_table(*plan->plan);
     return is_expression && !context_.needs_replay_entry()
