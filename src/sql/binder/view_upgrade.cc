@@ -53,9 +53,39 @@ constexpr auto kAddedColumns =
                                      "pg_constraint.connoinherit",
                                      "pg_settings.source",
                                      "pg_settings.boot_val",
-                                     "pg_type.typdefaultbin"});
+                                     "pg_type.typdefaultbin",
+                                     "columns.identity_cycle",
+                                     "columns.identity_increment",
+                                     "columns.identity_maximum",
+                                     "columns.identity_minimum",
+                                     "columns.identity_start",
+                                     "pg_opclass.opcintype",
+                                     "pg_proc.proallargtypes",
+                                     "pg_proc.proargmodes",
+                                     "pg_proc.proargnames",
+                                     "pg_proc.probin",
+                                     "pg_proc.proconfig",
+                                     "pg_proc.procost",
+                                     "pg_proc.proisstrict",
+                                     "pg_proc.proleakproof",
+                                     "pg_proc.pronargdefaults",
+                                     "pg_proc.proparallel",
+                                     "pg_proc.proretset",
+                                     "pg_proc.prorows",
+                                     "pg_proc.prosecdef",
+                                     "pg_proc.prosqlbody",
+                                     "pg_proc.prosupport",
+                                     "pg_proc.protrftypes",
+                                     "pg_proc.provolatile",
+                                     "pg_trigger.tgattr",
+                                     "pg_trigger.tgconstraint",
+                                     "pg_trigger.tgconstrrelid",
+                                     "pg_trigger.tgdeferrable",
+                                     "pg_trigger.tginitdeferred",
+                                     "pg_trigger.tgnargs",
+                                     "pg_trigger.tgtype"});
 // How many of them catalog version 4 never had.
-constexpr std::size_t kVersion5ColumnCount = 5;
+constexpr std::size_t kVersion5ColumnCount = 35;
 
 Result<std::vector<ResultColumn>> bind_columns(StatementContext& context, std::string_view sql,
                                                const ViewSchema& view, BindingTrace& trace) {

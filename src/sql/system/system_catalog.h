@@ -1,7 +1,8 @@
 #pragma once
 
 // The parts of pg_catalog and information_schema that PostgreSQL clients query. A table has the
-// columns that clients use, with PostgreSQL's names and in its order.
+// columns that clients use, with PostgreSQL's names and in its order. List each new column of
+// a released table in kAddedColumns (binder/view_upgrade.cc), or stored views with `*` break.
 
 #include "sql/catalog/system_objects.h"
 
