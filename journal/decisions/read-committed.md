@@ -41,7 +41,7 @@ That list still gave wrong answers:
 | `TRUNCATE` and `DROP` wait for a reader ([test](../../tests/regressions/truncate_passes_open_reader.py)) | The reader validates an empty guard tree of the table, which each schema change marks. The commit does so for each relation that it has read and not written. A change before the first write is found by comparing catalogs | A check at the placement: it misses large transactions, and a change that is applied between the placement and the append |
 
 A separate marker would fail its own transaction's earlier plain reads, so those become validated ones if their leaves are unchanged.
-One window remains, until a table's first marker: the other transaction can commit between a write and its rollback. Only the results
+[One window](../bugs/first-rolled-back-write-passes-open-update.md) remains, until a table's first marker: the other transaction can commit between a write and its rollback. Only the results
 inside the transaction that rolls back show that, and its commit would have failed. Making that `ROLLBACK` fail with `40001` was rejected, because drivers expect no error there.
 
 ## Moving the snapshot
