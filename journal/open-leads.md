@@ -53,7 +53,6 @@ related bug. The confirmed open bugs are the [known issues](../docs/known-issues
 | Upgrades | One invalid view of 0.1.0 makes `pg_dump` fail. A `regnamespace` literal that names a dropped schema ends `verify --tables` |
 | Clients | psql's `\da`, `\do`, `\dd`, `\dc`, `\dF` and `\sf`, JDBC's `getFunctions`, and `pg_dump -n '*'` fail with errors |
 | Portals | Execute in a failed block gives `34000` instead of `25P02`. The side effects of a `WITH HOLD` cursor precede deferred foreign key checks |
-| Schema | After a write under `READ COMMITTED`, an `INSERT` committed a domain default that `ALTER DOMAIN` had replaced |
 | Sequences | `setval(s, greatest(currval(s), max(id)))` can get `0A000` |
 | Backups | If `ALTER DOMAIN` makes a view's composite literal or a cast in a `CHECK` invalid, a logical restore loads every row but reports that statement |
 | Portals | `FETCH` from a bound but unexecuted `RETURNING` portal is described as `NoData`, or gets `0A000` |
@@ -65,7 +64,11 @@ related bug. The confirmed open bugs are the [known issues](../docs/known-issues
 - Thousands of waiters that each hold another lock read the whole lock table every `deadlock_timeout`.
 - `pg_dump` refuses a view with both `NATURAL JOIN` and a grouped primary key after a colliding `ADD COLUMN`.
 - A copied repository shares the original's archive hold, so a stopped archiver of one can get a reported gap.
-- The keys of one index share 16,384 markers, so a child insert can get a needless `40001`.
+- A backup's pages pass through one machine. The refusal of an S3 server that ignores conditional writes has no test.
+- Beside any steady load, a repair runs at 30 to 50 MB/s, and writes 4 bytes per byte.
+- Foreign key validation and `verify --tables` restart their table after a writer's death.
+- All writers share one list of spilled pages, which may serialize loaders. A list per slot halved their re-executions, but was not kept, because `BulkPlacementTest` then failed for 4 of 20 seeds instead of 2.
+- The busiest writer's loop takes 180 µs per application commit, and 40,000/s needs 90.
 - A step of a restore has a timeout of 5 minutes, so it needs about 1 to 3 MB/s. Two scan timeouts of 160 s can end a backup.
 - A dependency passes the check of a cold start if the shorter log has an unchosen entry of an earlier epoch at its index, or if
   only a late retired node holds the dependent entry.
