@@ -5,6 +5,9 @@
 namespace quorate {
 namespace {
 
+// A scan looks for a known run after each such number of consecutive changed rows.
+constexpr std::size_t kRunCheckInterval = 4;
+
 ColumnMask add_index_columns(ColumnMask columns, const IndexSchema& index) {
   for (const std::uint16_t column_index : index.get_column_indexes()) {
     columns[column_index] = true;
@@ -28,6 +31,8 @@ void SnapshotReader::open(StatementContext& context, const IndexRange& range,
   changes_ = &context.statement->snapshot->get_changed_rows(table_);
   change_count_ = changes_->get_change_count();
   direction_ = direction;
+  // The scan that found a run must have tracked its range in the same way.
+  skips_runs_ = mode == ReadMode::kSnapshot;
   remaining_keys_ = reader_.get_key_range(range);
   next_key_.reset();
   reader_.open(context, range, direction, mode);
@@ -67,14 +72,47 @@ Result<bool> SnapshotReader::read_row(std::span<Value> row) {
 
 Result<void> SnapshotReader::read_unchanged_row() {
   const std::span<Value> columns = std::span(next_row_).first(table_.columns.size());
-  do {
+  std::string start_key;
+  for (std::size_t changed_count = 1;; ++changed_count) {
     if (!TRY(reader_.read_row(columns))) return {};
-  } while (changes_->has_row(reader_.get_stored_row().key));
+    if (!changes_->has_row(reader_.get_stored_row().key)) break;
+    if (!skips_runs_ || changed_count % kRunCheckInterval != 0) continue;
+    if (changed_count == kRunCheckInterval) {
+      start_key = TRY(encode_current_key());
+    } else {
+      TRY(skip_changed_run(start_key));
+    }
+  }
   const StoredRow& stored_row = reader_.get_stored_row();
   next_row_[columns.size()] = Value::from_string(stored_row.key);
   next_row_.back() = Value::from_string(stored_row.value);
-  std::string& key = next_key_.emplace(stored_row.key);
-  if (!index_.is_clustered()) TRY(encoder_.encode_entry(*context_, columns, stored_row.key, key));
+  next_key_ = TRY(encode_current_key());
+  return {};
+}
+
+Result<std::string> SnapshotReader::encode_current_key() {
+  const std::string_view row_key = reader_.get_stored_row().key;
+  std::string key(row_key);
+  if (!index_.is_clustered()) {
+    TRY(encoder_.encode_entry(*context_, std::span(next_row_).first(table_.columns.size()), row_key,
+                              key));
+  }
+  return key;
+}
+
+Result<void> SnapshotReader::skip_changed_run(const std::string& start_key) {
+  const std::string key = TRY(encode_current_key());
+  const auto& [first_key, last_key] =
+      *TRY(changes_->merge_run(index_, std::min(start_key, key), std::max(start_key, key)));
+  const bool is_forward = direction_ == ScanDirection::kForward;
+  if (key == (is_forward ? last_key : first_key)) return {};
+  KeyRange keys = *remaining_keys_;
+  if (is_forward) {
+    keys.begin = last_key + '\0';
+  } else {
+    keys.end = first_key;
+  }
+  reader_.scan_keys(std::move(keys), direction_);
   return {};
 }
 

@@ -26,6 +26,11 @@ class SnapshotReader {
  private:
   // Reads the next unchanged row into next_row_, and sets next_key_ unless there is none.
   Result<void> read_unchanged_row();
+  // Returns the index key of the row that reader_ has read into next_row_.
+  Result<std::string> encode_current_key();
+  // Moves reader_ past the known run of changed rows around its row. All rows from start_key to
+  // that one must have changed.
+  Result<void> skip_changed_run(const std::string& start_key);
   // Returns the first entry of an old row in keys, or nullptr.
   Result<const ChangedRows::EntryMap::value_type*> find_old_entry(const KeyRange& keys);
 
@@ -37,6 +42,7 @@ class SnapshotReader {
   ChangedRows* changes_ = nullptr;
   ScanDirection direction_ = ScanDirection::kForward;
   bool is_point_lookup_ = false;
+  bool skips_runs_ = false;
   // The index keys after the last row that was returned.
   std::optional<KeyRange> remaining_keys_;
   // That of changes_ when reader_ was positioned.

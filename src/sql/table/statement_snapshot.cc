@@ -54,6 +54,22 @@ Result<const ChangedRows::EntryMap*> ChangedRows::get_old_entries(StatementConte
   return &entries;
 }
 
+Result<const ChangedRows::RunMap::value_type*> ChangedRows::merge_run(const IndexSchema& index,
+                                                                      std::string first_key,
+                                                                      std::string last_key) {
+  RunMap& runs = runs_by_index_[index.id];
+  const std::size_t old_run_count = runs.size();
+  auto run = runs.lower_bound(first_key);
+  if (run != runs.begin() && std::prev(run)->second >= first_key) --run;
+  for (; run != runs.end() && run->first <= last_key; run = runs.erase(run)) {
+    first_key = std::min(first_key, run->first);
+    last_key = std::max(last_key, run->second);
+  }
+  if (runs.size() == old_run_count)
+    TRY(memory_.add_bytes(kKeyOverheadBytes + first_key.size() + last_key.size()));
+  return &*runs.emplace(std::move(first_key), std::move(last_key)).first;
+}
+
 ChangedRows* StatementSnapshot::find_recorder(const StatementContext& context,
                                               const TableSchema& table) {
   if (context.statement == owner_ && !hides_own_writes_) return nullptr;

@@ -22,6 +22,8 @@ class ChangedRows {
  public:
   // Maps the key of an entry in an index to an argument of read_old_row.
   using EntryMap = absl::btree_map<std::string, std::size_t>;
+  // The first and last keys of disjoint index ranges whose entries all belong to changed rows.
+  using RunMap = absl::btree_map<std::string, std::string>;
 
   ChangedRows(const TableSchema& table, MemoryAccount& memory);
 
@@ -34,6 +36,10 @@ class ChangedRows {
   [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
   // Returns the entries that the old rows had in index.
   Result<const EntryMap*> get_old_entries(StatementContext& context, const IndexSchema& index);
+  // Adds a range to the RunMap of index, and returns its union with those that overlap it. A
+  // changed row stays changed, so every later scan may skip the result.
+  Result<const RunMap::value_type*> merge_run(const IndexSchema& index, std::string first_key,
+                                              std::string last_key);
   // Returns the columns, the stored key and the stored value. Valid until the next call.
   Result<std::span<const Value>> read_old_row(std::size_t index) {
     return old_rows_.read_row(index);
@@ -56,6 +62,7 @@ class ChangedRows {
   absl::btree_set<std::string, std::less<>> row_keys_;
   RowStore old_rows_;
   std::map<ObjectId, IndexEntries> entries_by_index_;
+  std::map<ObjectId, RunMap> runs_by_index_;
   std::uint64_t change_count_ = 0;
 };
 

@@ -156,3 +156,17 @@ PREPARE add_tally (int) AS INSERT INTO tally VALUES ($1), ($1 + 1) RETURNING *;
 EXECUTE add_tally(4);
 CREATE OR REPLACE FUNCTION set_total() RETURNS trigger STABLE LANGUAGE plpgsql AS 'BEGIN NEW.total := count_tally(); RETURN NEW; END';
 EXECUTE add_tally(6);
+
+-- Subqueries skip long runs of changed rows in both directions, but no unchanged row between them.
+CREATE TABLE leg (id int PRIMARY KEY, route int, neighbors text);
+CREATE INDEX ON leg (route);
+CREATE FUNCTION keep_leg() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+CREATE TRIGGER keep_leg BEFORE INSERT OR UPDATE ON leg FOR EACH ROW EXECUTE FUNCTION keep_leg();
+INSERT INTO leg VALUES (0, 2);
+INSERT INTO leg SELECT n * 37 % 401, n % 5 FROM generate_series(1, 400) n WHERE NOT EXISTS (SELECT FROM leg WHERE route = n % 5 OFFSET 0);
+UPDATE leg a SET route = (route + id) % 7, neighbors = concat_ws(' ',
+  ARRAY(SELECT id FROM leg WHERE id BETWEEN a.id - 70 AND a.id - 20 ORDER BY id),
+  ARRAY(SELECT id FROM leg WHERE id BETWEEN a.id - 90 AND a.id + 3 ORDER BY id DESC),
+  ARRAY(SELECT route FROM leg WHERE route <= a.route ORDER BY route DESC LIMIT 90 + a.id),
+  (SELECT sum(id + a.id) FROM leg WHERE route = a.route)) WHERE id % 53 > 0;
+SELECT count(*), md5(string_agg(neighbors, ',' ORDER BY id)) FROM leg;
