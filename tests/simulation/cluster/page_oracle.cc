@@ -4,6 +4,7 @@
 #include "btree/search.h"
 #include "page/redo.h"
 #include "protocol/placement.h"
+#include "tests/simulation/cluster/simulated_cluster.h"
 
 namespace quorate::simulation {
 namespace {
@@ -22,6 +23,10 @@ bool is_spill_commit_marker(const Page& page) {
 
 }  // namespace
 
+PageOracle::PageOracle(const Scheduler& scheduler, Duration silent_writer_timeout)
+    : scheduler_(scheduler),
+      silence_timeout_(silent_writer_timeout - silent_writer_timeout % kTickInterval) {}
+
 void PageOracle::record_commit(Slot slot, const EntryHeader& header, const Record& record) {
   const Commit commit = {{slot, header.position.index}, &header.dependencies, record.redo};
   const auto [existing, is_new] =
@@ -38,8 +43,32 @@ void PageOracle::record_request(NodeId requester, const PageRequest& request) {
 
 void PageOracle::record_hold(NodeId sender, const SnapshotHold& hold) {
   record_release(hold.snapshot);
-  if (hold.age_ticks == 0 && !hold.later_snapshots.empty())
-    listing_holds_.emplace_back(sender, hold);
+  if (hold.age_ticks > 0 || hold.later_snapshots.empty()) return;
+  listing_holds_.emplace_back(sender, hold);
+  listed_horizon_.unite(hold.later_snapshots.back());
+}
+
+void PageOracle::record_start(NodeId replica) {
+  silences_[replica].fill({.start_time = scheduler_.get_time()});
+}
+
+void PageOracle::record_delivery(NodeId replica, const Message& message) {
+  const Time now = scheduler_.get_time();
+  if (const auto* const heartbeat = std::get_if<Heartbeat>(&message)) {
+    WriterSilence& silence = silences_.at(replica).at(heartbeat->slot);
+    silence = {.start_time = now, .has_heartbeat = true, .collectable = get_collectable(silence)};
+  } else if (const auto* const hold = std::get_if<SnapshotHold>(&message)) {
+    // A replica that has restarted learns the length of the silence from its peers.
+    WriterSilence& silence = silences_.at(replica).at(hold->slot);
+    if (silence.has_heartbeat) return;
+    silence.start_time =
+        std::min(silence.start_time, now - kTickInterval * static_cast<int>(hold->age_ticks));
+  }
+}
+
+const Snapshot& PageOracle::get_collectable(const WriterSilence& silence) const {
+  return scheduler_.get_time() - silence.start_time >= silence_timeout_ ? listed_horizon_
+                                                                        : silence.collectable;
 }
 
 void PageOracle::record_reply(NodeId replica, NodeId requester, const PageReply& reply) {
@@ -47,6 +76,9 @@ void PageOracle::record_reply(NodeId replica, NodeId requester, const PageReply&
   if (reply.status == PageReplyStatus::kSnapshotTooOld) {
     // A delayed request can be for a snapshot that its writer has since omitted from a hold.
     Snapshot released = horizon_;
+    if (!is_storage_node(requester)) {
+      released.unite(get_collectable(silences_.at(replica).at(get_slot(requester))));
+    }
     for (const auto& [sender, hold] :
          std::span(listing_holds_).subspan(first_hold_indexes_.at({requester, reply.nonce}))) {
       const auto next = std::ranges::find_if(hold.later_snapshots, [&](const Snapshot& listed) {

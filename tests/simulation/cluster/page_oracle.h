@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "protocol/messages.h"
+#include "tests/simulation/runtime/scheduler.h"
 
 namespace quorate::simulation {
 
@@ -11,6 +12,8 @@ namespace quorate::simulation {
 // that replicas serve. A mismatch fails a CHECK.
 class PageOracle {
  public:
+  PageOracle(const Scheduler& scheduler, Duration silent_writer_timeout);
+
   // header and record must outlive this object.
   void record_commit(Slot slot, const EntryHeader& header, const Record& record);
 
@@ -19,6 +22,9 @@ class PageOracle {
   void record_hold(NodeId sender, const SnapshotHold& hold);
   void record_request(NodeId requester, const PageRequest& request);
   void record_reply(NodeId replica, NodeId requester, const PageReply& reply);
+  // These two determine whether a writer has been silent at replica for silent_writer_timeout.
+  void record_start(NodeId replica);
+  void record_delivery(NodeId replica, const Message& message);
 
   void check_replies() const;
 
@@ -46,8 +52,24 @@ class PageOracle {
     std::multimap<PageVersion, Reply> replies;
   };
 
+  // What one process of a replica has received about one slot.
+  struct WriterSilence {
+    Time start_time{};
+    bool has_heartbeat = false;
+    // listed_horizon_ when the last silence of at least silence_timeout_ ended.
+    Snapshot collectable;
+  };
+
+  // Returns what the replica may have collected because the holds of that slot had expired.
+  [[nodiscard]] const Snapshot& get_collectable(const WriterSilence& silence) const;
   static void check_page(PageId id, const PageHistory& history);
 
+  const Scheduler& scheduler_;
+  // Rounded down to ticks, in which a replica counts it.
+  Duration silence_timeout_;
+  std::map<NodeId, std::array<WriterSilence, kSlotCount>> silences_;
+  // Includes every snapshot that a writer has listed in a hold.
+  Snapshot listed_horizon_;
   std::map<PageId, PageHistory> pages_;
   // No replica has been allowed to collect a version whose successor is outside this snapshot.
   Snapshot horizon_;

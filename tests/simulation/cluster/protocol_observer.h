@@ -14,11 +14,15 @@ namespace quorate::simulation {
 // each other. It knows the invariants that the protocol's rules exist for, not the rules.
 class ProtocolObserver {
  public:
+  ProtocolObserver(const Scheduler& scheduler, Duration silent_writer_timeout)
+      : pages_(scheduler, silent_writer_timeout) {}
+
   void observe(const Envelope& envelope);
 
   // Checks every page that a replica has served. Requires that all of them are known to be chosen.
   void check_served_pages() const { pages_.check_replies(); }
   [[nodiscard]] const PageOracle& get_pages() const { return pages_; }
+  PageOracle& get_pages() { return pages_; }
 
   // Returns the entries that some node has treated as chosen.
   [[nodiscard]] Snapshot get_chosen_snapshot() const;

@@ -19,6 +19,16 @@ Topology create_topology(const ClusterOptions& options) {
   return topology;
 }
 
+// Decodes only the start of a packet.
+template <typename... Types>
+bool has_message_type(std::string_view encoded) {
+  Decoder decoder(encoded);
+  MembershipId membership;
+  std::size_t type_index = 0;
+  return decoder.read(membership) && decoder.read(type_index) &&
+         ((type_index == boost::mp11::mp_find<Message, Types>::value) || ...);
+}
+
 }  // namespace
 
 NodeInfo create_node_info(NodeId id) {
@@ -38,8 +48,10 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
       all_nodes_(storage_nodes_),
       scheduler_(options.prints_trace),
       network_(scheduler_, random_.fork()),
+      observer_(scheduler_, options.storage.silent_writer_timeout),
       devices_(kMaxStorageNodeCount, {.cold_log_capacity = options.cold_log_capacity}) {
   network_.set_filter(std::bind_front(&SimulatedCluster::filter_message, this));
+  network_.set_delivery_observer(std::bind_front(&SimulatedCluster::observe_delivery, this));
   for (const NodeId node : storage_nodes_) {
     start_storage_node(node, /*creates_volume=*/true);
   }
@@ -95,6 +107,7 @@ void SimulatedCluster::start_storage_node(NodeId node, bool creates_volume) {
   options.creates_volume = creates_volume;
   auto process = std::make_unique<StorageProcess>(scheduler_, network_, node, random_.fork(),
                                                   topology_, options, get_device(node));
+  observer_.get_pages().record_start(node);
   const Result<void> result = process->storage_node.start();
   CHECK(result, "node {} does not start: {}", get_node_index(node), result.error()->message);
   processes_.at(get_node_index(node)) = std::move(process);
@@ -147,6 +160,22 @@ bool SimulatedCluster::has_completed_promotion(NodeId node) {
   }
   pending_promotions_.erase(promotion);
   return true;
+}
+
+void SimulatedCluster::observe_delivery(NodeId destination, std::string_view encoded) {
+  if (!has_message_type<Heartbeat, SnapshotHold, RelayedPacket>(encoded)) return;
+  const StorageProcess* const storage = find_storage(destination);
+  const Result<Packet> packet = decode<Packet>(encoded);
+  // A node drops the messages of another membership (M1).
+  if (storage == nullptr || !packet ||
+      packet->membership != storage->storage_node.get_placement().get_id()) {
+    return;
+  }
+  if (const auto* const relayed = std::get_if<RelayedPacket>(&packet->message)) {
+    if (relayed->destination == destination) observe_delivery(destination, relayed->packet);
+  } else {
+    observer_.get_pages().record_delivery(destination, packet->message);
+  }
 }
 
 bool SimulatedCluster::filter_message(NodeId sender, NodeId destination, std::string_view encoded) {

@@ -127,6 +127,7 @@ class SimulatedCluster {
 
  private:
   void record_membership(const Membership& membership);
+  void observe_delivery(NodeId destination, std::string_view encoded);
   bool filter_message(NodeId sender, NodeId destination, std::string_view encoded);
 
   ClusterOptions options_;

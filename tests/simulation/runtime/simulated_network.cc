@@ -63,8 +63,9 @@ void SimulatedNetwork::deliver(NodeId sender, NodeId destination, Frame frame, D
   scheduler_.schedule(delay, [this, sender, destination, frame = std::move(frame)]() mutable {
     NetworkEndpoint* const endpoint = endpoints_.at(get_node_index(destination));
     if (endpoint == nullptr || endpoint->receiver_ == nullptr) return;
-    endpoint->loop_.post([endpoint, sender, frame = std::move(frame)] {
+    endpoint->loop_.post([this, endpoint, sender, frame = std::move(frame)] {
       for (const std::string& message : frame) {
+        if (delivery_observer_) delivery_observer_(endpoint->node_, message);
         endpoint->receiver_->handle_message(sender, message);
       }
     });

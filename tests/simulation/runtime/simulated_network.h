@@ -34,10 +34,15 @@ class SimulatedNetwork {
  public:
   // Sees every message that leaves a process, before faults apply. Returns false to drop it.
   using Filter = std::function<bool(NodeId sender, NodeId destination, std::string_view message)>;
+  // Sees every message just before the process of destination handles it.
+  using DeliveryObserver = std::function<void(NodeId destination, std::string_view message)>;
 
   SimulatedNetwork(Scheduler& scheduler, Random random) : scheduler_(scheduler), random_(random) {}
 
   void set_filter(Filter filter) { filter_ = std::move(filter); }
+  void set_delivery_observer(DeliveryObserver observer) {
+    delivery_observer_ = std::move(observer);
+  }
   NetworkConditions& get_conditions() { return conditions_; }
 
   // A link drops everything while it has more block_link than unblock_link calls.
@@ -84,6 +89,7 @@ class SimulatedNetwork {
   Random random_;
   NetworkConditions conditions_;
   Filter filter_;
+  DeliveryObserver delivery_observer_;
   std::array<NetworkEndpoint*, kNodeIdLimit> endpoints_{};
   std::array<Duration, kNodeIdLimit> node_delays_{};
   std::vector<std::array<Link, kNodeIdLimit>> links_{kNodeIdLimit};
