@@ -47,13 +47,23 @@ bool can_lose_parent(const StatementContext& context, const ChildWrite& write) {
   return write.can_lose_parent || context.statement->is_enforcing_foreign_keys;
 }
 
+// The pending check of an enclosing statement finds its row only by the old row key.
+bool can_escape_enclosing_check(const StatementContext& context, const ChildWrite& write) {
+  if (write.row_key == write.old_row_key) return false;
+  for (const StatementFrame* frame = context.statement; frame != nullptr; frame = frame->caller) {
+    if (frame->suspended_events.get_event_count() > 0) return true;
+  }
+  return false;
+}
+
 // Returns nullopt if write needs no check of foreign_key.
 std::optional<Kind> choose_child_check(StatementContext& context, const TableSchema& table,
                                        const ForeignKey& foreign_key, const ChildWrite& write) {
   if (is_key_affected(table, foreign_key.column_indexes, write.row, write.old_row, are_equal)) {
     return Kind::kChildWrite;
   }
-  const bool can_be_orphan = foreign_key.admits_orphans() || can_lose_parent(context, write);
+  const bool can_be_orphan = foreign_key.admits_orphans() || can_lose_parent(context, write) ||
+                             can_escape_enclosing_check(context, write);
   if (can_be_orphan && !has_null_column(foreign_key.column_indexes, write.row) &&
       context.written_rows.has_row(table.id, write.old_row_key)) {
     return Kind::kChildRewrite;
