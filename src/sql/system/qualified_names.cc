@@ -119,7 +119,8 @@ std::string format_visible_relation(const StatementContext& context,
 }
 
 std::string format_visible_type(const StatementContext& context, Type type) {
-  return format_type(*context.catalog, type, /*is_qualified=*/!is_type_visible(context, type.id));
+  return format_type(*context.catalog, type,
+                     /*is_qualified=*/!is_type_visible(context, type.get_declared_id()));
 }
 
 Result<std::string> format_visible_expression(const StatementContext& context,
