@@ -106,3 +106,6 @@ the saving is at most 12 µs per commit. Its 40 to 90 µs of latency would matte
 The earlier figure of 280 µs included the scrub, which runs on the same threads. With writer caches of 3 MiB, 466 and 2,623
 reads a second took 159 and 366 ms of those threads per second, in one run each on a busy machine. That is 96 µs per read, and 2% of a core on each node for the
 scrub. The files were in the kernel's page cache. Nothing was changed.
+
+The higher threshold for the I/O thread of a storage node was removed again. It gained nothing by itself, and on a busy machine
+a saturated loop never reached it.

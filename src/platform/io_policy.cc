@@ -8,10 +8,6 @@ namespace {
 // A thread is a bottleneck from this CPU use. The same work takes more CPU time when it is split
 // between threads, so a steady load does not switch offloading on and off.
 constexpr double kBusyCores = 0.85;
-// The frames of other nodes grow while a loop is busy, so a loop without clients keeps up until it
-// is saturated. It keeps an I/O thread only while the work of both would not fit into the loop.
-constexpr double kSaturatedCores = 0.95;
-constexpr double kSplitCostRatio = 1.3;
 // Further I/O threads do not pay unless the loop waits for them.
 constexpr double kMinIoToLoopRatio = 1.2;
 // The shares of the cores that must be available. Below them, as in a local cluster under load,
@@ -24,10 +20,6 @@ constexpr double kMinShareForSpinning = 2.0 / 3;
 IoPlan choose_io_plan(const IoLoad& load, std::size_t core_count) {
   const bool is_busy = load.has_backlog || load.loop_cores + load.io_cores >= kBusyCores;
   if (core_count < 2 || !is_busy) return {};
-  if (!load.serves_clients && load.loop_cores < kSaturatedCores &&
-      load.loop_cores + load.io_cores < kSplitCostRatio * kSaturatedCores) {
-    return {};
-  }
   const double min_share = load.has_backlog ? kMinShareForThreads : kMinShareForSpinning;
   const bool has_spare_cores =
       core_count >= 4 && load.available_cores >= min_share * static_cast<double>(core_count);

@@ -33,8 +33,6 @@ struct IoLoad {
   double available_cores = 0;
   // Whether client requests usually had to wait for a later iteration.
   bool has_backlog = false;
-  // Whether the loop has ever had a client connection, unlike that of a storage node.
-  bool serves_clients = true;
 };
 
 inline constexpr std::size_t kMaxIoThreadCount = 4;

@@ -52,7 +52,6 @@ IoScheduler::IoScheduler(EpollEventLoop& loop, std::size_t core_count)
 IoScheduler::~IoScheduler() = default;
 
 IoScheduler::Assignment IoScheduler::add_socket(FileDescriptor descriptor, PeerKind peer_kind) {
-  serves_clients_ |= peer_kind == PeerKind::kClient;
   Assignment assignment{.socket = std::make_shared<BufferedSocket>(
                             std::move(descriptor),
                             peer_kind == PeerKind::kClient ? kClientBufferBytes : kNodeBufferBytes,
@@ -142,8 +141,7 @@ IoLoad IoScheduler::measure_load(MonotonicTime now) {
   return {.loop_cores = (window_.loop_work_time - ended.loop_work_time) / elapsed_time,
           .io_cores = (window_.io_work_time - ended.io_work_time) / elapsed_time,
           .available_cores = core_meter_.measure(now),
-          .has_backlog = 2 * ended.backlog_iteration_count > ended.iteration_count,
-          .serves_clients = serves_clients_};
+          .has_backlog = 2 * ended.backlog_iteration_count > ended.iteration_count};
 }
 
 void IoScheduler::apply_plan(const IoPlan& plan) {

@@ -80,7 +80,6 @@ class IoScheduler {
   EpollEventLoop& loop_;
   std::size_t core_count_;
   std::uint32_t next_sequence_ = 0;
-  bool serves_clients_ = false;
   std::atomic<bool> is_cpu_bound_ = false;
   LoadWindow window_;
   AvailableCoreMeter core_meter_;

@@ -16,17 +16,6 @@ TEST(IoPolicyTest, OffloadsWhileWorkWouldFillTheLoop) {
   EXPECT_EQ(choose_io_plan({.loop_cores = 0.5, .has_backlog = true}, 8).thread_count, 1U);
 }
 
-TEST(IoPolicyTest, LoopWithoutClientsOffloadsOnlyWhileItWouldBeSaturated) {
-  const auto choose_plan = [](double loop_cores, double io_cores) {
-    return choose_io_plan({.loop_cores = loop_cores, .io_cores = io_cores, .serves_clients = false},
-                          8);
-  };
-  EXPECT_EQ(choose_plan(0.9, 0), kInline);
-  EXPECT_EQ(choose_plan(1, 0), kOneThread);
-  EXPECT_EQ(choose_plan(0.65, 0.35), kInline);
-  EXPECT_EQ(choose_plan(0.8, 0.6), kOneThread);
-}
-
 TEST(IoPolicyTest, CpuTimeIsLackingOnABusyLoopOrMachine) {
   EXPECT_FALSE(lacks_cpu_time({.loop_cores = 0.5, .available_cores = 6}, 8));
   EXPECT_TRUE(lacks_cpu_time({.loop_cores = 0.8, .available_cores = 6}, 8));
