@@ -148,6 +148,8 @@ TEST_F(VoteTest, StaleWriterLosesAfterReplicasForgetTheVersion) {
 // enough for a second commit on the same base.
 class MissedCommitTest : public Scenario {
  protected:
+  static constexpr Duration kSlowStoreLatency = 5s;
+
   void SetUp() override {
     Scenario::SetUp();
     EXPECT_EQ(read_number(kWriterB, kX), 0);
@@ -165,7 +167,7 @@ class MissedCommitTest : public Scenario {
     run_for(10ms);
     // Two checkpoints would raise the floor in any case.
     for (const NodeId node : select_storage({2, 3, 4, 5})) {
-      get_device_conditions(node).store_latency = 5s;
+      get_device_conditions(node).store_latency = kSlowStoreLatency;
     }
     run_for(300ms);
     ASSERT_TRUE(get_cluster().is_ready(kWriterB));
@@ -218,6 +220,13 @@ TEST_F(MissedCommitWithFullLogsTest, ReplicasThatSkipTheCommitRejectSnapshotsWit
   }
   remove_rule(no_fetches_);
   expect_stale_write_fails_after_wipe();
+
+  // A scheduled store operation keeps its latency, and the recovery bound of TearDown must start
+  // after that fault has ended. CopyPagesReply is still dropped, so the bound covers every copy.
+  for (const NodeId node : get_cluster().get_storage_nodes()) {
+    get_device_conditions(node) = {};
+  }
+  run_for(kSlowStoreLatency);
 }
 
 }  // namespace
