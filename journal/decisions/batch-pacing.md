@@ -87,6 +87,29 @@ Two or three runs each. A row is compared with the bold row above it.
   had only touched. They now start it at saturation. With paced batches, that showed no gain of its own.
 - **Every applied entry closed an empty batch,** which delayed the next real one. Without those, one client committed 299/s instead of 290, in one run each.
 
+## Before and after
+
+Commits `d466ef7` and `cf5ae64` alternated for three rounds, with the [method of the benchmarks](../../docs/benchmarks.md#the-present-code) and
+each commit's own load generator. **They differ in much more than pacing,** so no gain here is that of pacing alone. Cells are ranges over the
+three runs, and every invariant check passed.
+
+| Work | Commits/s before | After | Median | p99 ms before | After | Server CPU µs/commit before | After |
+|---|---|---|--:|---|---|---|---|
+| `services`, offered 4,000/s | 4,315 to 4,687 | 3,985 to 3,990 | | 1,057 to 2,343 | 25 to 27 | 2,771 to 2,883 | 3,027 to 3,177 |
+| Offered 6,000/s | 5,983 to 6,174 | 5,983 to 5,986 | | 28 to 1,155 | 31 to 36 | 2,299 to 2,332 | 2,254 to 2,294 |
+| Offered 8,000/s | 8,079 to 8,800 | 8,639 to 9,032 | | 618 to 2,212 | 1,532 to 1,786 | 1,708 to 1,822 | 1,704 to 1,758 |
+| Closed loop | 8,440 to 9,354 | 9,137 to 10,825 | +15% | 1,638 to 1,794 | 1,204 to 1,335 | 1,669 to 1,816 | 1,370 to 1,654 |
+| Application, one-shot hot classes | 31,257 to 33,825 | 32,431 to 34,606 | +4.6% | 112 to 132 | 116 to 130 | 523 to 565 | 474 to 505 |
+| Application, interactive hot classes | 7,790 to 8,572 | 10,633 to 11,227 | +33% | 2,769 to 2,949 | 1,876 to 2,032 | 1,350 to 1,511 | 1,213 to 1,336 |
+| Freight | 95,511 to 106,993 | 93,819 to 102,424 | -1.1% | 27 to 29 | 26 to 29 | 159 to 180 | 145 to 157 |
+| One counter | 33,518 to 36,892 | 32,573 to 36,126 | -4.5% | 30 to 34 | 30 to 34 | 94 to 109 | 97 to 114 |
+
+- A rate above the offered one includes a backlog from the warm-up.
+- **The first row measures a cold start:** it is the first load on a new database. After runs at 1,000 and 2,000/s, `a820ae6` already had a p99 of 22 to 25 ms.
+- In the closed loop of `services`, the share of transactions with `40001` rose from at most 7.9% to at least 8.9%, mostly on `customers`.
+- The virtual CPUs waited for the host for 10, 64 and 8 s before, and for 22, 39 and 40 s after.
+- TPC-C and `hot-rows` came last and have no result: the timeout of 185 s per round was too short, and expired during TPC-C on both commits.
+
 ## io_uring
 
 Not adopted. A microbenchmark on a busy machine, in three alternating runs:
