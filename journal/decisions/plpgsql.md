@@ -36,6 +36,8 @@ A statement must not see what its functions and `BEFORE` triggers write, while t
 
 A snapshot records only the tables of its plan, unless the plan also calls a stable function. It records the statement's own writes
 only where the planner would have deferred them, or a trigger changes an indexed column. So a bulk `UPDATE` with an `updated_at` trigger records nothing.
+`COPY` runs its plan once for each row, so all runs share one snapshot if the plan calls a stable function. The new keys spill until
+that function first reads the table, so a large load with such a `CHECK` needs no memory for them.
 250 random pairs of a scan and a nested write, over clustered, descending, partial, unique and sharded indexes, matched PostgreSQL.
 
 ## Routines and triggers

@@ -186,6 +186,7 @@ class FromBinder {
       }
       BoundFrom result = TRY(make_derived_table(state_, std::move(query), table.name));
       result.tables[0].is_scalar = true;
+      if (auto* project = result.root.get_if<plan::Project>()) project->is_table_function = true;
       return result;
     }
     plan::FunctionScan scan;

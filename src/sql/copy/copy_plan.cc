@@ -146,9 +146,6 @@ Result<std::uint64_t> execute_copy_from(const CopyPlan& plan, StatementContext& 
   input_context.accepts_end_timestamp = !input_context.limits_json_depth;
   input_context.rejects_ambiguous_dates = true;
   CopyDecoder decoder = TRY(CopyDecoder::create(input, plan.options, plan.layout, input_context));
-  // The statement-level triggers fire even without a row.
-  TRY(TableTriggers(*plan.query->changed_tables.front(), TriggerEvent::kInsert)
-          .begin_statement(context));
   Execution insert(plan.query);
   RowLookahead rows = TRY(create_lookahead(plan, context));
   std::vector<CopyLocation> locations(RowLookahead::kMaxRowCount);
@@ -159,14 +156,20 @@ Result<std::uint64_t> execute_copy_from(const CopyPlan& plan, StatementContext& 
     return true;
   };
   std::uint64_t row_count = 0;
-  while (TRY(rows.advance(*context.transaction, read_row))) {
-    const absl::Cleanup close_insert = [&insert] { insert.close(); };
-    if (Result<void> inserted = insert.open(context, rows.get_row()); !inserted) {
-      return decoder.locate_error(std::move(inserted.error()), locations[rows.get_row_index()]);
+  TRY(insert.run_as_one_statement(context, [&]() -> Result<void> {
+    // The statement-level triggers fire even without a row.
+    TRY(TableTriggers(*plan.query->changed_tables.front(), TriggerEvent::kInsert)
+            .begin_statement(context));
+    while (TRY(rows.advance(*context.transaction, read_row))) {
+      const absl::Cleanup close_insert = [&insert] { insert.close(); };
+      if (Result<void> inserted = insert.open(context, rows.get_row()); !inserted) {
+        return decoder.locate_error(std::move(inserted.error()), locations[rows.get_row_index()]);
+      }
+      row_count += insert.get_row_count();
+      TRY(context.transaction->check_for_interrupt());
     }
-    row_count += insert.get_row_count();
-    TRY(context.transaction->check_for_interrupt());
-  }
+    return {};
+  }));
   return row_count;
 }
 

@@ -66,6 +66,23 @@ class Execution::State {
     return run();
   }
 
+  Result<void> run_as_one_statement(StatementContext& context,
+                                    absl::FunctionRef<Result<void>()> body) {
+    // The plan itself scans no table.
+    if (!plan_->calls_stable_routine) return body();
+    frame_.memory_limits = context.get_memory_limits(MemoryUse::kQuery);
+    frame_.snapshot.emplace(context, frame_.memory, table_ids_, /*tracks_all_tables=*/true)
+        .defer_new_keys();
+    const absl::Cleanup end_statement = [this, had_snapshot = std::exchange(has_snapshot_, true)] {
+      frame_.snapshot.reset();
+      has_snapshot_ = had_snapshot;
+    };
+    return enter_plan(context, [&] {
+      has_snapshot_ = false;
+      return body();
+    });
+  }
+
   [[nodiscard]] StatementContext& get_context() const { return *frame_.context; }
 
   Result<void> open(StatementContext& context, std::span<const Value> parameters) {
@@ -104,6 +121,7 @@ class Execution::State {
     buffered_rows_.clear();
     next_buffered_row_ = 0;
     frame_.reset();
+    if (has_snapshot_) frame_.snapshot.reset();
     if (std::exchange(frame_.has_large_buffers, false)) reader_.reset();
     frame_.context = nullptr;
   }
@@ -154,6 +172,7 @@ class Execution::State {
 
   std::shared_ptr<const Plan> plan_;
   bool is_buffered_;
+  // Each run has a snapshot of its own.
   bool has_snapshot_ = plan_->has_nested_writes() && plan_->uses_snapshot();
   std::vector<ObjectId> table_ids_ = list_used_table_ids(*plan_);
   executor::Frame frame_;
@@ -171,6 +190,11 @@ Execution::~Execution() = default;
 
 Result<void> Execution::open(StatementContext& context, std::span<const Value> parameters) {
   return state_->enter_plan(context, [&] { return state_->open(context, parameters); });
+}
+
+Result<void> Execution::run_as_one_statement(StatementContext& context,
+                                             absl::FunctionRef<Result<void>()> body) {
+  return state_->run_as_one_statement(context, body);
 }
 
 Result<bool> Execution::advance() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -22,6 +24,11 @@ class Execution {
   // Starts a run with a copy of parameters, which have the plan's parameter_types. A plan that
   // is_modifying makes all its writes here. context must stay valid until close.
   Result<void> open(StatementContext& context, std::span<const Value> parameters);
+
+  // Makes the runs that body starts parts of one statement, so that the stable routines of each see
+  // the tables as they were before the first. Requires a closed execution of an INSERT ... VALUES.
+  Result<void> run_as_one_statement(StatementContext& context,
+                                    absl::FunctionRef<Result<void>()> body);
 
   // Moves to the first or next result row. Returns false at the end, and on every later call.
   Result<bool> advance();

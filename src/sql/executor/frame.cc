@@ -40,7 +40,6 @@ void Frame::reset() {
   for (const std::unique_ptr<CommonTable>& table : common_tables_) {
     if (table) table->close();
   }
-  snapshot.reset();
   clear_values();
   scan_cost = 0;
   if (statistics) statistics->clear();

@@ -53,12 +53,12 @@ class Frame final : public ExpressionFrame {
     }
   }
 
-  // Discards everything that belongs to one run.
+  // Discards everything that belongs to one run, except snapshot.
   void reset();
 
   const Plan& plan;
   MemoryAccount memory{memory_limits};
-  // Set while a plan with nested writes is open.
+  // Set while a plan with nested writes is open, and by Execution::run_as_one_statement.
   std::optional<StatementSnapshot> snapshot;
   // Of all rows that table scans have read, in the unit of ScanEstimate.
   double scan_cost = 0;

@@ -137,6 +137,8 @@ struct Project {
   std::vector<Assignment> assignments;
   // The input is a view, and only conditions that cannot reveal the rows it omits may move into it.
   bool is_security_barrier = false;
+  // The assignment calls a function in FROM, which runs even if nothing reads its result.
+  bool is_table_function = false;
 };
 
 enum class JoinKind : std::uint8_t { kInner, kLeft, kFull, kSemi, kAnti };

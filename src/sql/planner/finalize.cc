@@ -69,6 +69,7 @@ class ColumnPruner {
   }
 
   void prune_operation(plan::Project& project, Node& /*node*/) const {
+    if (project.is_table_function) return;
     std::erase_if(project.assignments, [&](const plan::Assignment& assignment) {
       return !needed_.contains(assignment.slot) && !is_volatile(assignment.value);
     });

@@ -115,7 +115,8 @@ Definitions inline_definitions(Node& node) {
       return computed_slots.contains(definition.first);
     });
   }
-  if (const auto* project = node.get_if<plan::Project>()) {
+  if (const auto* project = node.get_if<plan::Project>();
+      project != nullptr && !project->is_table_function) {
     for (const auto& [slot, value] : project->assignments) {
       if (is_inlinable(value)) definitions[slot] = &value;
     }
@@ -132,7 +133,8 @@ void postpone_assignments(Node& node) {
   SlotSet needed_slots;
   add_read_slots(node, needed_slots);
   std::vector<std::vector<plan::Assignment>> postponed_levels;
-  for (Node* input = node.inputs.data(); input->get_if<plan::Project>() != nullptr;
+  for (Node* input = node.inputs.data(); input->get_if<plan::Project>() != nullptr &&
+                                         !input->get_if<plan::Project>()->is_table_function;
        input = input->inputs.data()) {
     postponed_levels.push_back(plan::take_elements(
         input->get_if<plan::Project>()->assignments, [&](const plan::Assignment& assignment) {

@@ -41,6 +41,7 @@ void SnapshotReader::open(StatementContext& context, const IndexRange& range,
 
 Result<bool> SnapshotReader::read_row(std::span<Value> row) {
   if (!remaining_keys_) return false;
+  TRY(changes_->index_new_keys());
   KeyRange& keys = *remaining_keys_;
   // A cursor can hold index entries that a change has since removed.
   if (std::exchange(change_count_, changes_->get_change_count()) != changes_->get_change_count() &&

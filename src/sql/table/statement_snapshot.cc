@@ -1,6 +1,7 @@
 #include "sql/table/statement_snapshot.h"
 
 #include <algorithm>
+#include <array>
 
 namespace quorate {
 namespace {
@@ -9,11 +10,13 @@ constexpr std::size_t kKeyOverheadBytes = 48;
 
 }  // namespace
 
-ChangedRows::ChangedRows(const TableSchema& table, MemoryAccount& memory)
+ChangedRows::ChangedRows(const TableSchema& table, MemoryAccount& memory, bool defers_new_keys)
     : table_(table),
       memory_(memory.create_child()),
       decoder_(table, ColumnMask(table.columns.size(), true)),
-      old_rows_(memory, table.columns.size() + 2) {}
+      old_rows_(memory, table.columns.size() + 2) {
+  if (defers_new_keys) deferred_keys_.emplace(memory, 1);
+}
 
 Result<bool> ChangedRows::add_row_key(std::string_view row_key) {
   ++change_count_;
@@ -23,6 +26,7 @@ Result<bool> ChangedRows::add_row_key(std::string_view row_key) {
 }
 
 Result<void> ChangedRows::record_old_row(StatementContext& context, StoredRow row) {
+  TRY(index_new_keys());
   if (!TRY(add_row_key(row.key))) return {};
   std::vector<Value> values(table_.columns.size());
   TRY(decoder_.decode_row(context, row, values));
@@ -32,7 +36,17 @@ Result<void> ChangedRows::record_old_row(StatementContext& context, StoredRow ro
 }
 
 Result<void> ChangedRows::record_new_key(std::string_view row_key) {
+  if (deferred_keys_) return deferred_keys_->append_row(std::array{Value::from_string(row_key)});
   TRY(add_row_key(row_key));
+  return {};
+}
+
+Result<void> ChangedRows::index_new_keys() {
+  if (!deferred_keys_) return {};
+  for (std::size_t index = 0; index < deferred_keys_->get_row_count(); ++index) {
+    TRY(add_row_key(TRY(deferred_keys_->read_row(index)).front().get_string()));
+  }
+  deferred_keys_.reset();
   return {};
 }
 
@@ -78,7 +92,7 @@ ChangedRows* StatementSnapshot::find_recorder(const StatementContext& context,
 }
 
 ChangedRows& StatementSnapshot::get_changed_rows(const TableSchema& table) {
-  return rows_by_table_.try_emplace(table.id, table, memory_).first->second;
+  return rows_by_table_.try_emplace(table.id, table, memory_, defers_new_keys_).first->second;
 }
 
 }  // namespace quorate

@@ -25,11 +25,14 @@ class ChangedRows {
   // The first and last keys of disjoint index ranges whose entries all belong to changed rows.
   using RunMap = absl::btree_map<std::string, std::string>;
 
-  ChangedRows(const TableSchema& table, MemoryAccount& memory);
+  // With defers_new_keys, the keys of inserted rows can spill until index_new_keys is called.
+  ChangedRows(const TableSchema& table, MemoryAccount& memory, bool defers_new_keys);
 
   // Both keep only the first change of a row. The first must precede that change.
   Result<void> record_old_row(StatementContext& context, StoredRow row);
   Result<void> record_new_key(std::string_view row_key);
+  // Must precede the first has_row if the constructor got defers_new_keys.
+  Result<void> index_new_keys();
 
   [[nodiscard]] bool has_row(std::string_view row_key) const { return row_keys_.contains(row_key); }
   // Grows with every change.
@@ -61,6 +64,7 @@ class ChangedRows {
   RowDecoder decoder_;
   absl::btree_set<std::string, std::less<>> row_keys_;
   RowStore old_rows_;
+  std::optional<RowStore> deferred_keys_;
   std::map<ObjectId, IndexEntries> entries_by_index_;
   std::map<ObjectId, RunMap> runs_by_index_;
   std::uint64_t change_count_ = 0;
@@ -85,6 +89,9 @@ class StatementSnapshot {
 
   // Call if a scan of the statement could meet the statement's own later writes.
   void hide_own_writes() { hides_own_writes_ = true; }
+  // Bounds the memory of a bulk load whose routines never read the loaded table. Requires that only
+  // a SnapshotReader reads the changes.
+  void defer_new_keys() { defers_new_keys_ = true; }
 
   // The snapshot of the next enclosing statement that has one.
   StatementSnapshot* enclosing = nullptr;
@@ -95,6 +102,7 @@ class StatementSnapshot {
   std::span<const ObjectId> table_ids_;
   bool tracks_all_tables_;
   bool hides_own_writes_ = false;
+  bool defers_new_keys_ = false;
   std::map<ObjectId, ChangedRows> rows_by_table_;
 };
 

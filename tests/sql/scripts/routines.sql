@@ -221,3 +221,21 @@ DROP TABLE crate;
 DROP TABLE crate CASCADE;
 -- errors
 SELECT heavier(1);
+
+-- A function in FROM runs even if nothing reads its result.
+CREATE FUNCTION check_limit(n int) RETURNS int STABLE LANGUAGE plpgsql AS $$ BEGIN IF n > 1 THEN RAISE 'too large'; END IF; RETURN n; END $$;
+CREATE FUNCTION check_pair(n int, OUT a int, OUT b int) IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN a := 1 / n; b := n; END $$;
+SELECT count(*) FROM check_limit(1);
+SELECT 1 FROM check_limit(2) WHERE false;
+-- errors
+SELECT 1 FROM check_limit(2);
+SELECT count(*) FROM check_limit(2);
+SELECT EXISTS (SELECT FROM check_limit(2));
+SELECT 1 FROM check_pair(0);
+SELECT 1 FROM check_limit(2) n WHERE random() < 0;
+SELECT id FROM generate_series(1, 3) id, check_limit(id);
+SELECT id FROM generate_series(1, 3) id LEFT JOIN check_limit(id) ON true;
+SELECT CASE WHEN id < 2 THEN n END FROM generate_series(1, 3) id, check_limit(id) n;
+SELECT 1 FROM (SELECT * FROM check_limit(2)) checked;
+INSERT INTO parcel (id) SELECT 77 FROM check_limit(2);
+SELECT 1 FROM current_setting('missing_setting');
