@@ -82,6 +82,8 @@ load would take four hours, so that is the next thing to parallelize.
 | | libcurl's SigV4, with pugixml for listings | Chosen. Version 7.88 signs the query as given, and needs the payload's hash as a header |
 | Exclusion | A lock file on the local machine | Does not exclude a standby archiver elsewhere |
 | | A lease in the bucket, and conditional writes | Chosen (B12). It compares no wall clocks, and costs a `HEAD` per write |
+| Delayed deletions | `If-Match` on `DELETE` | Replaced. Some servers ignore it, so a backup that started over could lose a file to its predecessor's deletion |
+| | Delete only names that are never written again | Chosen. It saves a `HEAD` per deletion |
 | Restore | Each node reads the bucket | Six times the downloads, and credentials on every node |
 | | `--parts N` | Chosen. The nodes record the finished parts, so the repository stays read-only. The first version took "all parts finished" for the start of the redo: after one node's restart, the repeated part made the five others start over |
 

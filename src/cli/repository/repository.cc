@@ -10,6 +10,7 @@
 namespace quorate {
 namespace {
 
+constexpr std::string_view kPageFilePrefix = "pages-";
 constexpr std::string_view kMagic = "QUORATE REPOSITORY\r\n";
 constexpr std::uint32_t kFormatVersion = 1;
 constexpr std::size_t kHeaderBytes = kMagic.size() + sizeof(kFormatVersion);
@@ -108,7 +109,8 @@ std::filesystem::path Repository::get_manifest_path(BackupNumber backup) const {
 }
 
 std::filesystem::path Repository::get_page_file_path(BackupNumber backup, PageId first_page) const {
-  return get_backup_path(backup) / fmt::format("pages-{:016x}", fmt::underlying(first_page));
+  return get_backup_path(backup) /
+         fmt::format("{}{:016x}", kPageFilePrefix, fmt::underlying(first_page));
 }
 
 Result<std::unique_ptr<RepositoryLock>> Repository::try_lock_archive() const {
@@ -123,6 +125,30 @@ Result<std::unique_ptr<RepositoryLock>> Repository::lock_backups(bool may_create
 
 Result<bool> Repository::has_file(const std::filesystem::path& path) const {
   return TRY(storage_->find_file_size(path)).has_value();
+}
+
+Result<void> Repository::start_backup(RepositoryLock& lock, BackupNumber backup,
+                                      const BackupStart& start) const {
+  // From here on, no process can resume with the earlier files.
+  TRY(write_record(lock, get_start_path(backup), start));
+  for (const auto& [name, size] : TRY(storage_->list_directory(get_backup_path(backup)))) {
+    const std::filesystem::path path = get_backup_path(backup) / name;
+    if (size > 0 && path != get_start_path(backup)) TRY(lock.write_file(path, ""));
+  }
+  return {};
+}
+
+Result<void> Repository::finish_backup(RepositoryLock& lock, BackupNumber backup,
+                                       const BackupManifest& manifest) const {
+  TRY(write_record(lock, get_manifest_path(backup), manifest));
+  RepositoryStorage::Listing files = TRY(storage_->list_directory(get_backup_path(backup)));
+  for (const PageFileEntry& file : manifest.files) {
+    files.erase(get_page_file_path(backup, file.range.first).filename());
+  }
+  for (const auto& [name, size] : files) {
+    if (name.starts_with(kPageFilePrefix)) TRY(lock.remove_file(get_backup_path(backup) / name));
+  }
+  return {};
 }
 
 Result<void> Repository::remove_backup(RepositoryLock& lock, BackupNumber backup) const {

@@ -59,6 +59,13 @@ class Repository {
     return make_damaged_file_error(path, "it holds another kind of record");
   }
 
+  // Replaces any unfinished backup of that number. Its files are emptied, because a delayed removal
+  // could hit a later file of the same name (B12).
+  [[nodiscard]] Result<void> start_backup(RepositoryLock& lock, BackupNumber backup,
+                                          const BackupStart& start) const;
+  // Writes the manifest, and then removes the files that the backup does not use.
+  [[nodiscard]] Result<void> finish_backup(RepositoryLock& lock, BackupNumber backup,
+                                           const BackupManifest& manifest) const;
   [[nodiscard]] Result<void> remove_backup(RepositoryLock& lock, BackupNumber backup) const;
   // Returns how many it has removed.
   [[nodiscard]] Result<std::uint64_t> remove_log_files_before(RepositoryLock& lock,

@@ -18,6 +18,7 @@ class RepositoryLock {
 
   // Creates or replaces the file atomically and durably, with its directories.
   virtual Result<void> write_file(const std::filesystem::path& path, std::string_view contents) = 0;
+  // Removals can take effect late, so their paths must never be written again (B12).
   // A power loss can undo this until a later remove_directory or write_file in the same directory.
   virtual Result<void> remove_file(const std::filesystem::path& path) = 0;
   // Durably removes the directory and its files, if it exists. first_name, unless it is empty, is

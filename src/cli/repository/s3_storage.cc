@@ -66,12 +66,8 @@ class S3Lock final : public RepositoryLock {
   }
 
   Result<void> remove_file(const Path& path) override {
-    const S3Response current = TRY(client_->send_request({.method = "HEAD", .url = path}));
     TRY(check_lease());
-    if (current.status == kNotFound) return {};
-    // The condition fails only if that object no longer exists.
-    TRY(client_->send_request(
-        {.method = "DELETE", .url = path, .condition = current.get_unchanged_condition()}));
+    TRY(client_->send_request({.method = "DELETE", .url = path}));
     return {};
   }
 

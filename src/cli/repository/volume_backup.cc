@@ -75,7 +75,7 @@ class VolumeBackup {
       manifest.consistent_time = std::max(manifest.consistent_time, local_end_time);
     }
     TRY(write_record(lock_, repository_.get_end_path(number), state));
-    TRY(write_record(lock_, repository_.get_manifest_path(number), manifest));
+    TRY(repository_.finish_backup(lock_, number, manifest));
     progress_.print_line(fmt::format(
         "backup {} is complete and verified: {} MB scanned, {} MB in {} files ({} reused). It "
         "restores to {} or later",
@@ -115,8 +115,7 @@ class VolumeBackup {
         return std::pair(*interrupted, *headers);
       }
     }
-    TRY(repository_.remove_backup(lock_, number));
-    TRY(write_record(lock_, repository_.get_start_path(number), start));
+    TRY(repository_.start_backup(lock_, number, start));
     progress_.print_line(
         fmt::format("starting {} backup {}", start.since ? "incremental" : "full", number));
     return std::pair(start, start.archive.last_headers);
