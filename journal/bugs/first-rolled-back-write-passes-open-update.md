@@ -1,6 +1,6 @@
 # The first rolled-back write of a table passes an open UPDATE
 
-Status: open. Commit `ef5b437` does not have it, because it validates every read after the first write.
+Status: fixed for a client that waits for the end of its transaction, on a writer with a quorum; otherwise open. Commit `ef5b437` does not have it, because it validates every read after the first write.
 
 ## Symptom
 
@@ -26,10 +26,10 @@ a plain read fails no commit. A fix must give up one of those two properties.
 | Validate every read after an `UPDATE` (tried) | See below |
 | Set the marker before the result of each write | The same, because the worker's own `UPDATE` sets it |
 | Publish each written row before its result | A commit for each writing statement |
-| Fail the `ROLLBACK` with `40001` | The client already has the result, and drivers expect no error there |
+| Fail the `ROLLBACK` with `40001` | In use, see below. The client already has the result, and drivers expect no error there |
 | A worker whose plain reads have changed commits a barrier, and each writer answers with markers for its open writes of those rows | Votes on every plain read, and a wait for all writers in that case. Not tried; it is the only option that keeps both the guarantee and the commit |
 
-## Attempt
+## First attempt
 
 One line in `RowTransaction::put` set `validates_later_reads_`. The test passed, but the generated key remained.
 Closing that too leaves no plain reads.
@@ -45,6 +45,20 @@ These are alternating runs of 4 s, with 32 clients on three cores of an overload
 But three cases of `StatementSnapshotTest` failed. A query after an `UPDATE` kept its old result and failed the commit, and a large
 `UPDATE` lost to one insert outside its range. Those happen in plain use, so the change was not kept.
 
-## Test
+## Second attempt: the rollback reports it
 
-`tests/known_issues/first_rolled_back_write_passes_open_update.py`.
+The producer now gets `40001` from its `ROLLBACK`, its `ROLLBACK TO`, or in place of a statement's error, as it would have from its `COMMIT`.
+An error for every first rollback of a changed row would hit plain use, so two conditions narrow it (W15):
+
+- A worker has committed on that table with a plain read that was outdated. Until one has, placements vote on up to eight plainly read leaves.
+  A changed leaf fails no commit, but leaves a permanent record, which also ends those votes.
+- A row that the producer used has changed by a sync point after its marker.
+
+The same check covers a smaller window that had no test: a commit between the snapshot of a locking clause or unique violation and its marker.
+
+A client that acts before its transaction has ended, disconnects, or rolls back without a quorum still gets no error. The barrier would close that too,
+but was not built: every commit with an outdated plain read would wait for a commit of every writer, and would fail while one is unreachable.
+
+## Tests
+
+`StatementSnapshotTest.FirstRollback*`, and for what remains `tests/known_issues/first_rolled_back_write_passes_open_update.py`.

@@ -42,7 +42,7 @@ That list still gave wrong answers:
 
 A separate marker would fail its own transaction's earlier plain reads, so those become validated ones if their leaves are unchanged.
 [One window](../bugs/first-rolled-back-write-passes-open-update.md) remains, until a table's first marker: the other transaction can commit between a write and its rollback. Only the results
-inside the transaction that rolls back show that, and its commit would have failed. Making that `ROLLBACK` fail with `40001` was rejected, because drivers expect no error there.
+inside the transaction that rolls back show that, and its commit would have failed. That `ROLLBACK` fails with `40001`.
 
 ## Moving the snapshot
 

@@ -184,8 +184,12 @@ Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& optio
   }
   if (!result && depends_on_data(result)) {
     // The client can act on the failure, although nothing commits (W15).
-    Result<void> marker_result = transaction->publish_rollback(services_);
-    if (!marker_result) result = std::move(marker_result);
+    if (Result<bool> is_late = transaction->publish_rollback(services_); !is_late) {
+      result = Failure(std::move(is_late.error()));
+    } else if (*is_late) {
+      TRY(fiber_.synchronize());
+      return Outcome{.kind = Outcome::Kind::kRestarted};
+    }
   }
   if (transaction->is_long()) retry_state.kind = TurnKind::kExclusive;
   if (transaction->get_view().needs_restart()) return Outcome{.kind = Outcome::Kind::kRestarted};

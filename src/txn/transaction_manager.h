@@ -65,7 +65,8 @@ class TransactionRunner {
   virtual Result<void> commit(std::unique_ptr<Transaction> transaction) = 0;
 
   // Call before the client learns of a rollback of transaction, other than one for a conflict
-  // (W15). is_ending is false after a rollback to a savepoint. Can suspend.
+  // (W15). is_ending is false after a rollback to a savepoint. Can suspend. Fails with
+  // kSerializationFailure if the client may have seen a result that PostgreSQL does not allow.
   virtual Result<void> publish_rollback(Transaction& /*transaction*/, bool /*is_ending*/) {
     return {};
   }

@@ -216,7 +216,7 @@ Result<void> Batch::execute_one_shot(std::size_t begin, std::size_t end) {
   session_.statements.end_undo_log();
   // A failed COMMIT ends its block.
   if (!result && has_executed && !has_failed_step && end < step_count_)
-    session_.transactions.roll_back();
+    std::ignore = session_.transactions.roll_back();
   sink.end_withholding();
   return result;
 }

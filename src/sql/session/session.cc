@@ -18,7 +18,9 @@ Result<void> execute_interruptibly(SessionState& state, absl::FunctionRef<Result
   state.timer.stop();
   if (std::exchange(state.is_interrupted, false)) state.context.set_interrupt(std::nullopt);
   if (!result) {
-    state.transactions.fail(result.error()->code == ErrorCode::kSerializationFailure);
+    const bool has_lost = result.error()->code == ErrorCode::kSerializationFailure;
+    if (Result<void> rollback = state.transactions.fail(has_lost); !rollback)
+      result = std::move(rollback);
     state.context.shared.metrics.record_error(result.error()->code);
   }
   state.activity.record_idle();
@@ -84,12 +86,12 @@ void Session::set_overloaded(bool is_overloaded) {
 
 void Session::fail_transaction() {
   state_->has_open_pipeline = false;
-  state_->transactions.fail(/*has_lost=*/false);
+  std::ignore = state_->transactions.fail(/*has_lost=*/false);
   state_->activity.record_idle();
 }
 
 void Session::roll_back_transaction() {
-  state_->transactions.roll_back();
+  std::ignore = state_->transactions.roll_back();
 }
 
 void Session::interrupt(const Error& error) {

@@ -174,7 +174,7 @@ Result<void> StatementExecutor::hold_cursors() {
   };
   for (Portal* cursor : portals_.list_holdable_portals()) {
     if (Result<void> result = hold_cursor(*cursor); !result) {
-      transactions_.roll_back();
+      TRY(transactions_.roll_back());
       return result;
     }
   }

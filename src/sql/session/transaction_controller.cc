@@ -406,7 +406,7 @@ Result<bool> TransactionController::end_block(const ast::EndTransaction& stateme
   if (commits) {
     TRY(commit());
   } else {
-    roll_back();
+    TRY(roll_back());
   }
   if (statement.chains) {
     TRY(begin_block(chained));
@@ -427,8 +427,7 @@ Result<void> TransactionController::execute_savepoint_command(
   }
   if (statement.kind == Kind::kRelease) return undo_log_.release_savepoint(*index);
   undo_log_.roll_back_to(*index);
-  publish_rollback(/*is_ending=*/false);
-  return {};
+  return publish_rollback(/*is_ending=*/false);
 }
 
 Result<std::size_t> TransactionController::create_savepoint(std::string name) {
@@ -455,37 +454,43 @@ Result<void> TransactionController::commit() {
   return result;
 }
 
-void TransactionController::roll_back() {
-  publish_rollback(/*is_ending=*/true);
+Result<void> TransactionController::roll_back() {
+  Result<void> result = publish_rollback(/*is_ending=*/true);
   end_transaction(/*is_committed=*/false);
+  return result;
 }
 
-// A rollback cannot fail, and must not wait for a quorum.
-void TransactionController::publish_rollback(bool is_ending) {
-  if (is_interactive() && state_.execution.has_writing_statement && !state_.has_lost &&
-      context_.shared.transaction_manager.is_available()) {
-    std::ignore = context_.runner->publish_rollback(*interactive_transaction_, is_ending);
+// A rollback must succeed without a quorum.
+Result<void> TransactionController::publish_rollback(bool is_ending) {
+  if (!is_interactive() || !state_.execution.has_writing_statement || state_.has_lost ||
+      !context_.shared.transaction_manager.is_available()) {
+    return {};
   }
+  Result<void> result = context_.runner->publish_rollback(*interactive_transaction_, is_ending);
+  state_.has_lost = !result && result.error()->code == ErrorCode::kSerializationFailure;
+  return state_.has_lost ? std::move(result) : Result<void>();
 }
 
-void TransactionController::fail(bool has_lost) {
+Result<void> TransactionController::fail(bool has_lost) {
   state_.has_lost |= has_lost;
+  Result<void> result;
   if (!state_.execution.has_savepoint || state_.status == TransactionStatus::kIdle)
-    publish_rollback(/*is_ending=*/true);
+    result = publish_rollback(/*is_ending=*/true);
   context_.freezer.record_statement_failure();
   if (state_.status == TransactionStatus::kIdle) {
     end_transaction(/*is_committed=*/false);
-    return;
+    return result;
   }
   state_.status = TransactionStatus::kFailed;
   if (state_.execution.has_savepoint) {
     undo_log_.release_recent_locks();
-    return;
+    return result;
   }
   // Without a savepoint to return to, nothing needs the snapshot any more.
   discard_transaction();
   context_.release_transaction_locks();
   context_.freezer.end_transaction();
+  return result;
 }
 
 TransactionOptions TransactionController::get_options() const {

@@ -90,10 +90,12 @@ class TransactionController {
   // Ends the transaction, also on failure.
   Result<void> commit();
 
-  void roll_back();
+  // Always ends the transaction. Fails as TransactionRunner::publish_rollback does.
+  Result<void> roll_back();
 
-  // Reacts to a failed statement: leaves a block in the failed state, or rolls back.
-  void fail(bool has_lost);
+  // Reacts to a failed statement: leaves a block in the failed state, or rolls back. The error of
+  // the result, which is that of roll_back, replaces the statement's.
+  Result<void> fail(bool has_lost);
 
   // See Session.
   void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
@@ -122,8 +124,8 @@ class TransactionController {
   Result<void> finish_commit(Result<void> result);
   Result<void> commit_interactive();
   Result<void> replay_transaction(Error conflict);
+  Result<void> publish_rollback(bool is_ending);
   // Discards the writes of an interactive transaction.
-  void publish_rollback(bool is_ending);
   void discard_transaction();
   void end_transaction(bool is_committed);
 

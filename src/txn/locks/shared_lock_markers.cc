@@ -20,9 +20,18 @@ TreeKey locate_shared_lock_marker(MarkerId id) {
           id.second == RowKind::kNew ? key + 'n' : key};
 }
 
+TreeKey locate_outdated_read_record(MarkerId id) {
+  TreeKey record = locate_shared_lock_marker(id);
+  record.key += 'o';
+  return record;
+}
+
+Result<bool> has_entry(ReadView& view, const TreeKey& entry) {
+  return TRY(find_position(view, entry.tree, entry.key)).has_key(entry.key);
+}
+
 Result<bool> has_marker(ReadView& view, MarkerId id) {
-  const TreeKey marker = locate_shared_lock_marker(id);
-  return TRY(find_position(view, marker.tree, marker.key)).has_key(marker.key);
+  return has_entry(view, locate_shared_lock_marker(id));
 }
 
 Result<bool> lacks_marker(PageTransaction& transaction, MarkerId id) {
@@ -73,6 +82,21 @@ Result<bool> SharedLockMarkers::has_marked_write(ReadView& view) {
   return false;
 }
 
+Result<bool> SharedLockMarkers::lacks_outdated_read_record(PageTransaction& target) {
+  for (const MarkerId& id : std::span(writes_).first(required_count_)) {
+    if (!TRY(has_entry(target.get_view(), locate_outdated_read_record(id)))) return true;
+  }
+  return false;
+}
+
+Result<void> SharedLockMarkers::add_outdated_read_records(PageTransaction& target) {
+  for (const MarkerId& id : std::span(writes_).first(required_count_)) {
+    const TreeKey record = locate_outdated_read_record(id);
+    if (!TRY(has_entry(target.get_view(), record))) TRY(target.put(record.tree, record.key, ""));
+  }
+  return {};
+}
+
 Result<bool> SharedLockMarkers::has_unmarked_lock(PageTransaction& target) {
   for (Lock& lock : locks_) {
     if (lock.state != Lock::State::kNeedsMarker) continue;
@@ -93,8 +117,9 @@ Result<bool> SharedLockMarkers::add_to_attempt(PageTransaction& target) {
   return true;
 }
 
-Result<void> SharedLockMarkers::commit_markers(TransactionServices& services,
+Result<bool> SharedLockMarkers::commit_markers(TransactionServices& services,
                                                PageTransaction& target, bool may_fail_target) {
+  bool is_late = false;
   for (Lock& lock : locks_) {
     if (lock.state != Lock::State::kNeedsMarker) continue;
     if (TRY(lacks_marker(target, lock.marker))) {
@@ -103,18 +128,23 @@ Result<void> SharedLockMarkers::commit_markers(TransactionServices& services,
           std::ranges::count(std::span(writes_).first(required_count_), lock.marker) > 0) {
         continue;
       }
-      TRY(Runner(services).run_prerequisite(
-          [&](PageTransaction& transaction) { return set_marker(transaction, lock.marker); }));
+      TRY(Runner(services).run_prerequisite([&](PageTransaction& transaction) -> Result<void> {
+        const TreeKey record = locate_outdated_read_record(lock.marker);
+        is_late |= TRY(transaction.contains(record.tree, record.key, ReadMode::kValidated));
+        return set_marker(transaction, lock.marker);
+      }));
     }
     lock.state = Lock::State::kHasMarker;
   }
-  return {};
+  return is_late;
 }
 
 Result<void> erase_shared_lock_marker(Transaction& transaction, TreeId tree) {
   for (const RowKind kind : {RowKind::kExisting, RowKind::kNew}) {
-    const TreeKey marker = locate_shared_lock_marker({tree, kind});
-    TRY(transaction.erase(marker.tree, marker.key));
+    for (const TreeKey& entry :
+         {locate_shared_lock_marker({tree, kind}), locate_outdated_read_record({tree, kind})}) {
+      TRY(transaction.erase(entry.tree, entry.key));
+    }
   }
   return {};
 }

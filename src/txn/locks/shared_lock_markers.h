@@ -6,6 +6,11 @@
 //
 // The first such lock in a tree therefore sets a permanent marker. A transaction with plain reads
 // validates that the trees which it had written before them have none.
+//
+// A rollback sets the marker after its client has seen the results of its writes, so such a
+// transaction can commit in between. If its plain reads are outdated by then, it leaves an
+// *outdated read record* for those trees. A marker that follows such a record is *late*, and its
+// transaction must compare its reads again.
 
 #include <absl/container/inlined_vector.h>
 
@@ -38,6 +43,10 @@ class SharedLockMarkers {
   // Call once every plain read has become a validated one.
   void clear_required_writes() { required_count_ = 0; }
 
+  // Returns whether the snapshot of target lacks a record that add_outdated_read_records sets.
+  Result<bool> lacks_outdated_read_record(PageTransaction& target);
+  Result<void> add_outdated_read_records(PageTransaction& target);
+
   // Returns whether the snapshot of target lacks the marker of a tree that has been locked.
   Result<bool> has_unmarked_lock(PageTransaction& target);
 
@@ -48,8 +57,8 @@ class SharedLockMarkers {
   // Call before add_to_attempt if the snapshot of target is old, so that target would lose to
   // another transaction that sets the same markers, and if target may never commit. Sets them in a
   // separate transaction. Unless may_fail_target, leaves those that must be absent to
-  // add_to_attempt.
-  Result<void> commit_markers(TransactionServices& services, PageTransaction& target,
+  // add_to_attempt. Returns whether a marker was late.
+  Result<bool> commit_markers(TransactionServices& services, PageTransaction& target,
                               bool may_fail_target = false);
 
  private:

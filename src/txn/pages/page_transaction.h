@@ -192,8 +192,9 @@ class PageTransaction final : public Transaction, private PageSource {
     has_yielded_ = original.has_yielded_;
   }
 
-  // Call before the client learns that a one-shot execution has failed (W15).
-  Result<void> publish_rollback(TransactionServices& services) {
+  // Call before the client learns that a one-shot execution has failed (W15). Returns
+  // whether a marker was late, so that the failure may depend on outdated rows.
+  Result<bool> publish_rollback(TransactionServices& services) {
     shared_lock_markers_.roll_back_to(std::nullopt);
     return shared_lock_markers_.commit_markers(services, *this);
   }

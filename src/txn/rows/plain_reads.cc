@@ -92,7 +92,11 @@ Result<bool> PlainReads::remove_statements(Wait wait) {
 
 Result<bool> PlainReads::try_validate_in(PageTransaction& target) {
   if (statements_.empty()) return true;
-  auto reads = reads_.get_reads_from(statements_.front().first_read_number);
+  return try_validate_from(statements_.front().first_read_number, target);
+}
+
+Result<bool> PlainReads::try_validate_from(std::uint64_t first_number, PageTransaction& target) {
+  const std::span<const KeyRead> reads = reads_.get_reads_from(first_number);
   std::size_t leaf_count = 0;
   for (const KeyRead& read : reads) {
     if (!read.is_plain) continue;

@@ -37,6 +37,9 @@ class PlainReads {
   // Returns false if one of their leaves has changed, or there are many.
   Result<bool> try_validate_in(PageTransaction& target);
 
+  // The same for all plain reads, also the confirmed ones.
+  Result<bool> try_validate_all_in(PageTransaction& target) { return try_validate_from(0, target); }
+
  private:
   struct Statement {
     std::uint64_t first_read_number = 0;
@@ -48,6 +51,7 @@ class PlainReads {
 
   // Returns the logged reads from first_number on that precede the statement after index.
   std::span<const KeyRead> get_reads(std::size_t index, std::uint64_t first_number);
+  Result<bool> try_validate_from(std::uint64_t first_number, PageTransaction& target);
   // Requires the writer's lock.
   Result<bool> is_stale(std::size_t index, std::uint64_t first_number);
 

@@ -116,19 +116,40 @@ Result<void> RowTransaction::commit_shared_lock_markers() {
     if (std::ranges::none_of(get_reads(), &KeyRead::is_plain))
       shared_lock_markers_.clear_required_writes();
   }
-  return shared_lock_markers_.commit_markers(
-      services_, *pages_, /*may_fail_target=*/is_buffering_ || has_duplicate_key_);
+  has_unconfirmed_late_marker_ |= TRY(shared_lock_markers_.commit_markers(
+      services_, *pages_, /*may_fail_target=*/is_buffering_ || has_duplicate_key_));
+  return {};
+}
+
+Result<void> RowTransaction::confirm_late_marker() {
+  if (!std::exchange(has_unconfirmed_late_marker_, false)) return {};
+  PROBE("txn.late_marker");
+  const MonitorScope lock = services_.writer.acquire_lock();
+  const SyncPointRef point = services_.sync_points.request_point();
+  TRY(fiber_.wait_for_round(point->round));
+  TRY(compare_reads(0, point, ReadMode::kSnapshot));
+  // The log then lacks some of the reads.
+  is_stale_ |= !is_buffering_ && (!is_logging() || reads_.get_next_number() > get_reads().size()) &&
+               !pages_->get_view().get_snapshot().includes(*point->snapshot);
+  if (!is_stale_) return {};
+  return make_conflict_error("a concurrent change of a row that this transaction has used");
 }
 
 Result<void> RowTransaction::publish_rollback(bool is_ending) {
-  if (!is_ending) return commit_shared_lock_markers();
-  shared_lock_markers_.roll_back_to(std::nullopt);
-  return shared_lock_markers_.commit_markers(services_, *pages_, /*may_fail_target=*/true);
+  if (is_ending) {
+    shared_lock_markers_.roll_back_to(std::nullopt);
+    has_unconfirmed_late_marker_ |=
+        TRY(shared_lock_markers_.commit_markers(services_, *pages_, /*may_fail_target=*/true));
+  } else {
+    TRY(commit_shared_lock_markers());
+  }
+  return confirm_late_marker();
 }
 
 Result<void> RowTransaction::confirm_statement() {
   const MonitorScope lock = services_.writer.acquire_lock();
   TRY(commit_shared_lock_markers());
+  TRY(confirm_late_marker());
   // The caller of an untracked scan accounts for missed writes only if it commits.
   TRY(confirm_reads(first_read_of_statement_, ReadMode::kUntracked));
   if (statement_count_ > 1 && pages_->validates_all_reads() && !options_.is_serializable) {
@@ -212,8 +233,16 @@ Result<void> RowTransaction::confirm_plain_reads_in(PageTransaction& target) {
     is_stale_ |= TRY(plain_reads_.remove_statements(PlainReads::Wait::kYes));
     if (is_stale_) return make_stale_error();
   }
-  if (TRY(shared_lock_markers_.add_to_attempt(target))) return {};
-  return make_conflict_error("the first shared lock on a table that this transaction has changed");
+  if (!TRY(shared_lock_markers_.add_to_attempt(target))) {
+    return make_conflict_error(
+        "the first shared lock on a table that this transaction has changed");
+  }
+  // Only a placement can be repeated after it has lost a vote on a plain read.
+  if (!TRY(shared_lock_markers_.lacks_outdated_read_record(target)) ||
+      (&target != pages_.get() && TRY(plain_reads_.try_validate_all_in(target)))) {
+    return {};
+  }
+  return shared_lock_markers_.add_outdated_read_records(target);
 }
 
 Result<void> RowTransaction::confirm_execution() {

@@ -210,6 +210,8 @@ class RowTransaction final : public Transaction {
   Result<void> finish_statement();
   // Sets the markers at once, for a result on which the client can act without a commit.
   Result<void> commit_shared_lock_markers();
+  // Fails with kSerializationFailure if a commit before a late marker has changed a result.
+  Result<void> confirm_late_marker();
 
   [[nodiscard]] bool is_logging();
   [[nodiscard]] bool reads_buffer() const {
@@ -302,6 +304,7 @@ class RowTransaction final : public Transaction {
   bool follows_row_lock_ = false;
   bool is_stale_ = false;
   bool has_stale_search_ = false;
+  bool has_unconfirmed_late_marker_ = false;
   absl::btree_map<TreeKey, IsolatedKey> isolated_keys_;
   std::vector<SharedRowLock> shared_locks_;
   std::vector<TreeKey> key_locks_;

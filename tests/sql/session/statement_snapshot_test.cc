@@ -156,6 +156,44 @@ TEST_F(StatementSnapshotTest, ReadIsValidatedAfterALockThatIsRolledBack) {
   }
 }
 
+TEST_F(StatementSnapshotTest, FirstRollbackFailsIfItsWriteHasPassedAnOutdatedRead) {
+  for (const auto& [write, rival] : std::vector<std::pair<std::string_view, std::string_view>>{
+           {kUpdate, kUpdate},
+           {kUpdate, "DELETE FROM accounts WHERE id = 1;"},
+           {"INSERT INTO jobs VALUES (DEFAULT);", "INSERT INTO jobs VALUES (1);"}}) {
+    for (const auto& [prefix, suffix] : std::vector<std::pair<std::string_view, std::string_view>>{
+             {"BEGIN;", "ROLLBACK"},
+             {"BEGIN; SAVEPOINT before_lock;", "ROLLBACK TO before_lock"},
+             {"BEGIN;", "SELECT 1 / (id - 1) FROM totals"}}) {
+      create_tables();
+      session_.run_statements(
+          "DROP TABLE IF EXISTS jobs; CREATE TABLE jobs (id serial PRIMARY KEY)");
+      begin_with(fmt::format("{}{}", write, kRead));
+      strong_reader_.run_statements(kRead);
+      peer_.run_statements(kChangeRead);
+      peer_.run_statements(fmt::format("{}{}", prefix, rival));
+      ASSERT_EQ(commit(), "COMMIT") << write << prefix << rival;
+      EXPECT_EQ(peer_.execute_query(suffix).back(), "ERROR 40001")
+          << write << prefix << rival << suffix;
+      peer_.run_statements("ROLLBACK");
+    }
+  }
+}
+
+TEST_F(StatementSnapshotTest, FirstRollbackSucceedsIfPostgresAllowsItsResults) {
+  // The read is still current, or the rollback is that of another row.
+  for (const bool changes_read : {false, true}) {
+    create_tables();
+    begin_with(fmt::format("{}{}", kUpdate, kRead));
+    strong_reader_.run_statements(kRead);
+    if (changes_read) peer_.run_statements(kChangeRead);
+    peer_.run_statements(
+        fmt::format("BEGIN; UPDATE accounts SET balance = 7 WHERE id = {}", changes_read ? 2 : 1));
+    ASSERT_EQ(commit(), "COMMIT");
+    EXPECT_EQ(peer_.execute_query("ROLLBACK").back(), "ROLLBACK") << changes_read;
+  }
+}
+
 TEST_F(StatementSnapshotTest, ReadIsValidatedBeforeALockingClauseIsRolledBack) {
   begin_with(fmt::format("{}{}", kUpdate, kRead));
   strong_reader_.run_statements(kRead);
