@@ -46,6 +46,17 @@ class RolesTest : public testing::Test {
   TestClient clerk_ = server_.open_socket();
 };
 
+TEST_F(RolesTest, SetRoleIsReportedAndNeedsASuperuserLogin) {
+  EXPECT_THAT(superuser_.run_query("SET ROLE clerk"), HasSubstr("is_superuser=off"));
+  EXPECT_THAT(superuser_.run_query("DISCARD ALL"), HasSubstr("is_superuser=on"));
+  run_as_superuser("CREATE ROLE auditor");
+  EXPECT_TRUE(is_permitted("SET ROLE clerk"));
+  EXPECT_TRUE(is_permitted("RESET ROLE"));
+  EXPECT_FALSE(is_permitted("SET ROLE auditor"));
+  EXPECT_FALSE(is_permitted(fmt::format(R"(SET ROLE "{}")", kTestOptions.user)));
+  EXPECT_FALSE(is_permitted("SELECT set_config('role', 'auditor', true)"));
+}
+
 TEST_F(RolesTest, EachStatementNeedsExactlyItsPrivileges) {
   const std::vector<std::pair<std::string, std::vector<std::string>>> cases = {
       {"SELECT * FROM parcels", {"SELECT"}},
@@ -68,6 +79,9 @@ TEST_F(RolesTest, EachStatementNeedsExactlyItsPrivileges) {
       {"UPDATE parcels p SET weight = (SELECT p.id)", {"SELECT", "UPDATE"}},
       {"DELETE FROM parcels WHERE weight > 1", {"DELETE", "SELECT"}},
       {"WITH deleted AS (DELETE FROM parcels) SELECT 1", {"DELETE"}},
+      {"MERGE INTO parcels USING (SELECT) s ON id < 0 WHEN MATCHED AND weight = 1 THEN DELETE "
+       "WHEN MATCHED THEN UPDATE SET weight = 1 WHEN NOT MATCHED THEN INSERT VALUES (99)",
+       {"DELETE", "INSERT", "SELECT", "UPDATE"}},
       {"TRUNCATE parcels", {"TRUNCATE"}}};
   for (const auto& [sql, privileges] : cases) {
     for (const std::string& missing : privileges) {
@@ -146,7 +160,7 @@ TEST_F(RolesTest, RejectsInvalidCommands) {
       {"CREATE ROLE pg_clerk", "42939"},
       {"ALTER ROLE depot PASSWORD 'other'", "42939"},
       {"ALTER ROLE clerk PASSWORD '" + std::string(1025, 'x') + "'", "54000"},
-      {"SET ROLE clerk", "0A000"},
+      {"SET SESSION AUTHORIZATION clerk", "0A000"},
       {"GRANT clerk TO depot", "0A000"},
       {"DROP ROLE missing", "42704"},
       {"GRANT SELECT ON parcels TO missing", "42704"},

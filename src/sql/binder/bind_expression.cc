@@ -131,18 +131,7 @@ class ExpressionBinder {
   }
 
   Result<Expression> operator()(const ast::Cast& cast) const {
-    const Type type =
-        TRY(locate_error(cast.type.position, resolve_type_name(state_.context, cast.type)));
-    if (state_.trace != nullptr && is_user_type(type.get_declared_id())) {
-      TRY(check_not_row_type(*state_.context.catalog, type.id));
-      const ObjectId id =
-          get_object_id(*state_.context.catalog->find_type_object(type.get_declared_id()));
-      state_.trace->named_objects.push_back(id);
-      if (state_.current_view == nullptr) {
-        state_.trace->namespace_names[cast.type.position] =
-            state_.context.catalog->get_namespace_of(id);
-      }
-    }
+    const Type type = TRY(bind_type_name(state_, cast.type));
     const std::optional<TypeId> element_type = get_type_info(type.id).element_type;
     Expression operand =
         element_type && operands_[0].is(ast::Construct::kArray)
@@ -460,6 +449,20 @@ Result<Expression> share_subject(
   Expression body = TRY(make_body(make_expression(Construct::kSubject, subject.type)));
   const Type type = body.type;
   return make_expression(Construct::kLet, type, std::move(subject), std::move(body));
+}
+
+Result<Type> bind_type_name(StatementState& state, const ast::TypeName& name) {
+  const Type type = TRY(locate_error(name.position, resolve_type_name(state.context, name)));
+  if (state.trace != nullptr && is_user_type(type.get_declared_id())) {
+    TRY(check_not_row_type(*state.context.catalog, type.id));
+    const ObjectId id =
+        get_object_id(*state.context.catalog->find_type_object(type.get_declared_id()));
+    state.trace->named_objects.push_back(id);
+    if (state.current_view == nullptr) {
+      state.trace->namespace_names[name.position] = state.context.catalog->get_namespace_of(id);
+    }
+  }
+  return type;
 }
 
 }  // namespace quorate::binder

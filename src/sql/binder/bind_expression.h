@@ -54,4 +54,7 @@ Result<std::optional<Expression>> bind_row_count(const Clause& clause,
 Result<Expression> share_subject(
     Expression subject, absl::FunctionRef<Result<Expression>(const Expression&)> make_body);
 
+// Also records the dependency of stored SQL on a user type.
+Result<Type> bind_type_name(StatementState& state, const ast::TypeName& name);
+
 }  // namespace quorate::binder

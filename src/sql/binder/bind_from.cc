@@ -9,6 +9,7 @@
 #include "sql/binder/bind_routine.h"
 #include "sql/binder/coercion.h"
 #include "sql/binder/collation.h"
+#include "sql/binder/column_definitions.h"
 #include "sql/binder/column_name.h"
 #include "sql/binder/index_time_zones.h"
 #include "sql/binder/view_upgrade.h"
@@ -130,7 +131,13 @@ class FromBinder {
                                 const Scope& lateral) {
     // The arguments belong to this query, even if no item precedes the function.
     const Scope scope{.parent = &lateral, .shares_parent_level = &lateral != &outer_};
+    if (const std::optional<ast::TableFunction> source = find_json_source(state_, function)) {
+      const std::string name = alias.empty() ? choose_column_name(function.calls[0]) : alias;
+      return expand_json_records({state_, scope, "functions in FROM"}, function,
+                                 TRY(bind_source(*source, name, lateral)));
+    }
     BoundFrom result = TRY(bind_table_function(function, alias, scope));
+    if (!function.columns.empty()) TRY(define_result_columns(state_, function.columns, result));
     if (has_volatile_expression(result.root) && get_outer_slots(result.root).empty()) {
       result.root = materialize_rows(std::move(result.root), result.tables[0]);
     }

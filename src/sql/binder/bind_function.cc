@@ -275,6 +275,16 @@ Failure make_set_function_error(const Clause& clause) {
   return make_unsupported_error(fmt::format("a set-returning function in {}", clause.name));
 }
 
+// The column of a routine keeps its domain.
+Type get_column_type(const plan::SetFunctionCall& call, std::size_t column_index) {
+  if (call.function.create_generator != nullptr) return {call.function.columns[column_index].type};
+  const Expression& routine_call = call.arguments.front();
+  const std::optional<RoutineCall>& routine =
+      routine_call.get_if<plan::SystemCall>()->function->routine;
+  return routine && !routine->output_fields.empty() ? routine->output_fields[column_index].type
+                                                    : routine_call.type;
+}
+
 std::vector<ScopeColumn> add_set_function(const Clause& clause, plan::SetFunctionCall call,
                                           bool is_volatile) {
   std::vector<ScopeColumn> columns = list_function_columns(call, call.name);
@@ -385,7 +395,7 @@ std::vector<ScopeColumn> list_function_columns(const plan::SetFunctionCall& call
   for (const SetFunctionColumn& column : call.function.columns) {
     columns.push_back({.name = std::string(column.name.empty() ? default_name : column.name),
                        .slot = slot++,
-                       .type = {column.type},
+                       .type = get_column_type(call, columns.size()),
                        .collation = call.function.has_c_collation ? plan::Collation::kC
                                                                   : plan::Collation::kDefault});
   }

@@ -44,31 +44,6 @@ Result<void> record_triggers(StatementState& state, const TableSchema& table, Tr
   return {};
 }
 
-Result<const TableSchema*> resolve_target(StatementState& state, const ast::QualifiedName& name,
-                                          QueryCommand command) {
-  const Relation relation = TRY(
-      locate_error(name.position, state.context.resolve_visible_relation(name.schema, name.name)));
-  if (std::holds_alternative<const ViewSchema*>(relation) ||
-      std::holds_alternative<const VirtualTable*>(relation)) {
-    return make_unsupported_error(
-        fmt::format("changing the view or system table \"{}\"", name.name));
-  }
-  const auto* table = std::get_if<const TableSchema*>(&relation);
-  if (table == nullptr) {
-    return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a table", name.name);
-  }
-  state.record_access((*table)->id, command);
-  state.plan.is_modifying = true;
-  TRY(record_triggers(state, **table, get_trigger_event(command)));
-  state.plan.changed_tables.push_back(*table);
-  state.plan.is_writing = true;
-  return *table;
-}
-
-const std::string& get_target_name(const ast::TargetTable& target) {
-  return target.alias.empty() ? target.name.name : target.alias;
-}
-
 // Reading a column of the target, in any clause, needs the privilege to select it.
 void record_target_read(StatementState& state, const TableSchema& table, Slot first_slot,
                         const plan::SlotSet& read_slots) {
@@ -321,6 +296,32 @@ Result<BoundQuery> finish_search(StatementState& state, Search search,
 }
 
 }  // namespace
+
+Result<const TableSchema*> resolve_target(StatementState& state, const ast::QualifiedName& name,
+                                          QueryCommand command) {
+  const Relation relation = TRY(
+      locate_error(name.position, state.context.resolve_visible_relation(name.schema, name.name)));
+  if (std::holds_alternative<const ViewSchema*>(relation) ||
+      std::holds_alternative<const VirtualTable*>(relation)) {
+    return make_unsupported_error(
+        fmt::format("changing the view or system table \"{}\"", name.name));
+  }
+  const auto* table = std::get_if<const TableSchema*>(&relation);
+  if (table == nullptr) {
+    return make_error(ErrorCode::kWrongObjectType, "\"{}\" is not a table", name.name);
+  }
+  state.record_access((*table)->id, command);
+  state.plan.is_modifying = true;
+  if (command != QueryCommand::kSelect)
+    TRY(record_triggers(state, **table, get_trigger_event(command)));
+  state.plan.changed_tables.push_back(*table);
+  state.plan.is_writing = true;
+  return *table;
+}
+
+const std::string& get_target_name(const ast::TargetTable& target) {
+  return target.alias.empty() ? target.name.name : target.alias;
+}
 
 Result<BoundQuery> bind_insert(StatementState& state, const Scope& outer,
                                const ast::Insert& insert) {

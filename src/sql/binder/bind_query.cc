@@ -2,6 +2,7 @@
 
 #include "sql/binder/bind_expression.h"
 #include "sql/binder/bind_from.h"
+#include "sql/binder/bind_merge.h"
 #include "sql/binder/bind_modify.h"
 #include "sql/binder/bind_select.h"
 #include "sql/binder/bind_with.h"
@@ -64,6 +65,9 @@ Result<BoundQuery> bind_body(StatementState& state, const Scope& scope, const as
   }
   if (const auto* deletion = std::get_if<ast::Delete>(&query.body)) {
     return bind_delete(state, scope, *deletion);
+  }
+  if (const auto* merge = std::get_if<ast::Merge>(&query.body)) {
+    return bind_merge(state, scope, *merge);
   }
   if (!query.locking.empty() ||
       (options.inherited_lock && std::holds_alternative<ast::SetOperation>(query.body))) {

@@ -13,12 +13,6 @@ namespace {
 
 using State = CommonTableEntry::State;
 
-bool is_modification(const ast::Query& query) {
-  return std::holds_alternative<ast::Insert>(query.body) ||
-         std::holds_alternative<ast::Update>(query.body) ||
-         std::holds_alternative<ast::Delete>(query.body);
-}
-
 // An untyped column is described as text.
 Result<void> describe_columns(const BoundQuery& query, const ast::Alias& alias,
                               CommonTableEntry& entry) {
@@ -107,7 +101,7 @@ Result<void> bind_common_table(StatementState& state, const Scope& scope,
   plan::CommonTable& table = state.plan.common_tables[entry.index];
   table.name = entry.name;
   table.query = TRY(finish_query(state, std::move(query)));
-  table.is_modifying = is_modification(*syntax.query);
+  table.is_modifying = syntax.query->is_modification();
   table.is_inlinable = !table.is_modifying && !syntax.is_materialized &&
                        entry.self_reference_count == 0 &&
                        state.volatile_call_count == initial_volatile_call_count &&
@@ -145,7 +139,7 @@ class WithBinder {
  private:
   Result<void> declare_table(const ast::CommonTableExpression& syntax, bool allows_modification) {
     TRY(state_.count_relation());
-    if (!allows_modification && is_modification(*syntax.query)) {
+    if (!allows_modification && syntax.query->is_modification()) {
       return make_unsupported_error("a data-modifying WITH below the top level");
     }
     if (std::ranges::count(entries_, syntax.alias.name, &CommonTableEntry::name) != 0) {

@@ -13,6 +13,7 @@ QueryCommand get_command(const ast::Query& query) {
   if (std::holds_alternative<ast::Insert>(query.body)) return QueryCommand::kInsert;
   if (std::holds_alternative<ast::Update>(query.body)) return QueryCommand::kUpdate;
   if (std::holds_alternative<ast::Delete>(query.body)) return QueryCommand::kDelete;
+  if (std::holds_alternative<ast::Merge>(query.body)) return QueryCommand::kMerge;
   return QueryCommand::kSelect;
 }
 

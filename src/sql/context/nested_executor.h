@@ -23,6 +23,8 @@ struct NestedStatement {
   std::span<const Value> parameters;
   // May be null. Must be equal in every execution of parsed.
   const NamedParameters* names = nullptr;
+  // Unless null, receives NestedResult::columns before the first row.
+  std::shared_ptr<const std::vector<ResultColumn>>* columns = nullptr;
 };
 
 struct NestedResult {

@@ -36,7 +36,8 @@ SessionContext::SessionContext(SharedState& shared_state, ResultSink& result_sin
       runner(shared.transaction_manager.create_runner()),
       independent_runner(runner->create_nested_runner()),
       close_connection(options.close_connection),
-      session_user_name(options.user_name) {
+      session_user_name(options.user_name),
+      session_role_id(options.role_id) {
   user_name = options.user_name;
   role_id = options.role_id;
   superuser_name = options.superuser_name;
@@ -101,6 +102,34 @@ SearchPath SessionContext::resolve_search_path() const {
     }
   }
   return path;
+}
+
+Result<RoleSwitch::Role> SessionContext::resolve_role(std::string_view name) const {
+  if (definer_depth > 0) {
+    return make_error(ErrorCode::kInsufficientPrivilege,
+                      "cannot set the role inside a SECURITY DEFINER routine");
+  }
+  ObjectId id = name == kNoRole ? session_role_id : kSuperuserId;
+  if (name != kNoRole && name != superuser_name) {
+    const RoleSchema* role = catalog->find_role(name);
+    if (role == nullptr || name == kPublicRoleName)
+      return make_error(ErrorCode::kInvalidParameterValue, R"(role "{}" does not exist)", name);
+    id = role->id;
+  }
+  if (id != session_role_id && !is_superuser(*catalog, session_role_id)) {
+    return make_error(ErrorCode::kInsufficientPrivilege,
+                      R"(permission denied to set role "{}": "{}" is not a superuser)", name,
+                      session_user_name);
+  }
+  return Role{id, is_superuser(*catalog, id)};
+}
+
+void SessionContext::apply_role(const SettingValues& values) {
+  role_id = values.role_id.value_or(session_role_id);
+  user_name = values.role_id ? values.texts.at("role") : session_user_name;
+  settings.set_superuser(is_superuser(*catalog, role_id));
+  // A replay checks the privileges of only one role.
+  transaction_state.replay_log.stop_recording();
 }
 
 Result<RowLockOutcome> SessionContext::try_lock_row(const TableSchema& table,

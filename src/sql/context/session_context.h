@@ -60,7 +60,7 @@ struct SharedState {
 };
 
 // The state of a session that its statements and functions can use.
-class SessionContext final : public StatementContext {
+class SessionContext final : public StatementContext, private RoleSwitch {
  public:
   SessionContext(SharedState& shared_state, ResultSink& result_sink, const SessionOptions& options);
   SessionContext(const SessionContext&) = delete;
@@ -152,23 +152,31 @@ class SessionContext final : public StatementContext {
   const std::unique_ptr<TransactionRunner> runner;
   // Runs the transactions that nextval, pg_xact_status and locks need in the middle of those.
   const std::unique_ptr<TransactionRunner> independent_runner;
-  Settings settings{evaluation};
+  Settings settings{evaluation, *this};
   SequenceCache sequences{*this};
   TableFreezer freezer{*this};
   TransactionState transaction_state;
   // Set while catalog can be the earlier one of a cursor, instead of get_catalog().
   bool is_reading_portal = false;
+  // While is_reading_portal: the session's own transaction, and the cursor's limit of its writes.
+  Transaction* portal_outer_transaction = nullptr;
+  std::optional<std::size_t> portal_write_count;
   // See SessionOptions.
   const std::function<void(const Error&)> close_connection;
   std::function<std::vector<CursorDescription>()> list_cursors;
   NestedExecutor* nested = nullptr;
-  // Unlike user_name, unaffected by SECURITY DEFINER.
+  // Unlike user_name, unaffected by SECURITY DEFINER and SET ROLE.
   const std::string session_user_name;
+  const ObjectId session_role_id;
+  // The number of running SECURITY DEFINER routines.
+  int definer_depth = 0;
   // The number of running triggers.
   int trigger_depth = 0;
 
  private:
   [[nodiscard]] SearchPath resolve_search_path() const;
+  [[nodiscard]] Result<Role> resolve_role(std::string_view name) const override;
+  void apply_role(const SettingValues& values) override;
 
   std::shared_ptr<const Catalog> catalog_;
   std::unique_ptr<SessionLocks> locks_;

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/evaluator/evaluator.h"
+#include "sql/executor/merge_operator.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/row_modifier.h"
 #include "sql/executor/write_queue.h"
@@ -91,6 +92,11 @@ class ModifyOperator final : public Operator {
   std::unique_ptr<RowLookahead> lookahead_;
 };
 
+Failure make_repeated_change_error() {
+  return make_error(ErrorCode::kCardinalityViolation,
+                    "ON CONFLICT DO UPDATE cannot change one row twice");
+}
+
 class UpsertOperator final : public Operator {
  public:
   UpsertOperator(OperatorParts parts, const plan::Modify& modify, const plan::OnConflict& clause)
@@ -129,13 +135,14 @@ class UpsertOperator final : public Operator {
     for (const IndexSchema* arbiter : clause_.arbiters) {
       if (TRY(queue_.is_key_written(*arbiter, row))) {
         if (!clause_.updated_row) return false;
-        return make_error(ErrorCode::kCardinalityViolation,
-                          "ON CONFLICT DO UPDATE cannot change one row twice");
+        return make_repeated_change_error();
       }
       const std::optional<StoredRow> old_row =
           TRY(queue_.get_writer().find_conflicting_row(*get_frame().context, *arbiter, row));
       // A deferred change takes the old key away from its row.
       if (!old_row || find_row_change(get_frame(), table_, old_row->key)) continue;
+      if (updater_ && has_nested_write(get_frame(), table_, old_row->key))
+        return make_repeated_change_error();
       if (updater_) return update_row(*old_row, *updater_);
       // In PostgreSQL, DO NOTHING waits for a transaction that has changed the row.
       get_frame().context->transaction->record_row_lock(table_.get_clustered_index().tree,
@@ -173,6 +180,7 @@ class UpsertOperator final : public Operator {
 }  // namespace
 
 std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::Modify& modify) {
+  if (modify.kind == Kind::kMerge) return make_merge_operator(std::move(parts), modify);
   if (!modify.on_conflict) return std::make_unique<ModifyOperator>(std::move(parts), modify);
   return std::make_unique<UpsertOperator>(std::move(parts), modify, *modify.on_conflict);
 }

@@ -46,6 +46,12 @@ bool has_nested_change(Frame& frame, const TableSchema& table, std::string_view 
   return frame.snapshot && frame.snapshot->get_changed_rows(table).has_row(row_key);
 }
 
+bool has_nested_write(Frame& frame, const TableSchema& table, std::string_view row_key) {
+  return has_nested_change(frame, table, row_key) &&
+         frame.context->written_rows.has_row(table.id, row_key,
+                                             frame.snapshot->get_first_write_index());
+}
+
 bool is_change_of_active_query(const Frame& frame, std::size_t change_index) {
   const auto run =
       std::ranges::upper_bound(frame.key_runs, change_index, {}, &Frame::KeyRun::end_index);
@@ -105,8 +111,9 @@ Result<void> WriteQueue::check_unchanged(StoredRow old_row) {
   const TableSchema& table = *modify_.table;
   // An exception handler can have undone the change.
   if (!has_nested_change(frame_, table, old_row.key) ||
-      TRY(frame_.context->transaction->get(table.get_clustered_index().tree, old_row.key,
-                                           ReadMode::kSnapshot)) == old_row.value) {
+      (!has_nested_write(frame_, table, old_row.key) &&
+       TRY(frame_.context->transaction->get(table.get_clustered_index().tree, old_row.key,
+                                            ReadMode::kSnapshot)) == old_row.value)) {
     return {};
   }
   return make_error(
@@ -117,6 +124,9 @@ Result<void> WriteQueue::check_unchanged(StoredRow old_row) {
 
 void WriteQueue::register_modify(const plan::Modify& other, TableWriter& writer) {
   const TableSchema& table = *modify_.table;
+  for (const plan::Modify& action : other.merge_actions) {
+    register_modify(action, writer);
+  }
   if (other.kind == Kind::kDelete) {
     writer.expect_changes(*other.table, ColumnMask(other.table->columns.size(), true));
   } else if (!other.updated_columns.empty()) {

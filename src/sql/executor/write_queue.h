@@ -24,6 +24,10 @@ namespace quorate::executor {
 [[nodiscard]] bool has_nested_change(Frame& frame, const TableSchema& table,
                                      std::string_view row_key);
 
+// Like has_nested_change, but only for an insert or update that no exception handler has undone.
+[[nodiscard]] bool has_nested_write(Frame& frame, const TableSchema& table,
+                                    std::string_view row_key);
+
 // Carries out the deferred writes of all queues, in the order in which the statement made them.
 Result<void> flush_write_queues(Frame& frame);
 

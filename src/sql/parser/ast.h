@@ -212,10 +212,17 @@ struct DerivedTable {
   bool is_lateral = false;
 };
 
+struct FunctionColumn {
+  std::string name;
+  TypeName type;
+};
+
 struct TableFunction {
   // Several calls advance side by side, as in ROWS FROM.
   std::vector<Expression> calls;
   bool has_ordinality = false;
+  // The column definition list of the only call.
+  std::vector<FunctionColumn> columns;
 };
 
 enum class JoinKind : std::uint8_t { kInner, kLeft, kRight, kFull };
@@ -330,6 +337,20 @@ struct Delete {
   std::vector<SelectItem> returning;
 };
 
+struct MergeClause {
+  bool is_matched = false;
+  std::optional<Expression> condition;
+  // The first alternative is DO NOTHING. Each other has the target of the statement.
+  std::variant<std::monostate, Insert, Update, Delete> action;
+};
+
+struct Merge {
+  TargetTable table;
+  FromItem source;
+  Expression condition;
+  std::vector<MergeClause> clauses;
+};
+
 struct CommonTableExpression {
   Alias alias;
   QueryPointer query;
@@ -341,7 +362,7 @@ struct CommonTableExpression {
 struct Query {
   std::vector<CommonTableExpression> with;
   bool is_recursive = false;
-  std::variant<Select, Values, SetOperation, Insert, Update, Delete> body;
+  std::variant<Select, Values, SetOperation, Insert, Update, Delete, Merge> body;
 
   // These apply to Select, Values and SetOperation only.
   std::vector<SortItem> order_by;
@@ -351,6 +372,10 @@ struct Query {
 
   [[nodiscard]] bool has_result_clauses() const {
     return !order_by.empty() || limit || offset || !locking.empty();
+  }
+  [[nodiscard]] bool is_modification() const {
+    return std::holds_alternative<Insert>(body) || std::holds_alternative<Update>(body) ||
+           std::holds_alternative<Delete>(body) || std::holds_alternative<Merge>(body);
   }
   [[nodiscard]] bool has_only_body() const { return with.empty() && !has_result_clauses(); }
 };

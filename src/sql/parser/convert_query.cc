@@ -41,11 +41,18 @@ Result<ast::FromItem> convert_table_function(const RangeFunction& node, int dept
   // Each element is a call and its column definition list.
   for (const List* element : get_elements<List>(node.functions)) {
     const auto parts = get_elements(element);
-    if (parts[1] != nullptr || node.coldeflist != nullptr) {
-      return make_unsupported_error("a column definition list");
+    const List* definitions = parts[1] != nullptr ? &cast_node<List>(parts[1]) : node.coldeflist;
+    if (definitions != nullptr && list_length(node.functions) > 1)
+      return make_unsupported_error("a column definition list beside other functions");
+    for (const ColumnDef* column : get_elements<ColumnDef>(definitions)) {
+      if (column->collClause != nullptr)
+        return make_unsupported_error("COLLATE in a column definition list", column->location);
+      function.columns.push_back({column->colname, TRY(convert_type_name(*column->typeName))});
     }
     function.calls.push_back(TRY(convert_expression(parts[0], depth)));
   }
+  if (node.coldeflist != nullptr && node.ordinality)
+    return make_syntax_error("WITH ORDINALITY needs the column definition list in ROWS FROM", -1);
   if (function.calls.size() == 1 && !node.ordinality && is_view_call(function.calls.front())) {
     return ast::FromItem{
         ast::QualifiedName{"pg_catalog",
@@ -103,6 +110,8 @@ Result<void> convert_with_clause(const WithClause* clause, ast::Query& query, in
     if (table->search_clause != nullptr || table->cycle_clause != nullptr) {
       return make_unsupported_error("SEARCH or CYCLE", table->location);
     }
+    if (get_tag(table->ctequery) == T_MergeStmt)
+      return make_unsupported_error("MERGE in WITH", table->location);
     query.with.push_back({.alias = {table->ctename, convert_strings(table->aliascolnames)},
                           .query = TRY(convert_query(table->ctequery, depth)),
                           .is_materialized = table->ctematerialized == CTEMaterializeAlways,
@@ -265,16 +274,22 @@ Result<ast::OnConflict> convert_on_conflict(const OnConflictClause& clause, int 
   return result;
 }
 
-Result<void> convert_insert(const InsertStmt& node, ast::Query& query, int depth) {
+Result<ast::Insert> convert_insert_target(const RangeVar& relation, const List* columns,
+                                          OverridingKind overriding) {
   using Overriding = ast::Insert::Overriding;
-  TRY(convert_with_clause(node.withClause, query, depth));
-  auto& insert = query.body.emplace<ast::Insert>();
-  insert.table = TRY(convert_target_table(*node.relation));
-  for (const ResTarget* target : get_elements<ResTarget>(node.cols)) {
+  ast::Insert insert{.table = TRY(convert_target_table(relation))};
+  for (const ResTarget* target : get_elements<ResTarget>(columns)) {
     insert.columns.push_back(TRY(convert_target_column(*target)));
   }
-  if (node.override == OVERRIDING_SYSTEM_VALUE) insert.overriding = Overriding::kSystemValue;
-  if (node.override == OVERRIDING_USER_VALUE) insert.overriding = Overriding::kUserValue;
+  if (overriding == OVERRIDING_SYSTEM_VALUE) insert.overriding = Overriding::kSystemValue;
+  if (overriding == OVERRIDING_USER_VALUE) insert.overriding = Overriding::kUserValue;
+  return insert;
+}
+
+Result<void> convert_insert(const InsertStmt& node, ast::Query& query, int depth) {
+  TRY(convert_with_clause(node.withClause, query, depth));
+  ast::Insert& insert = query.body.emplace<ast::Insert>();
+  insert = TRY(convert_insert_target(*node.relation, node.cols, node.override));
   if (node.selectStmt != nullptr) insert.source = TRY(convert_query(node.selectStmt, depth));
   if (node.onConflictClause != nullptr) {
     insert.on_conflict = TRY(convert_on_conflict(*node.onConflictClause, depth));
@@ -302,6 +317,44 @@ Result<void> convert_update(const UpdateStmt& node, ast::Query& query, int depth
   return {};
 }
 
+Result<ast::MergeClause> convert_merge_clause(const MergeWhenClause& node, const RangeVar& relation,
+                                              int depth) {
+  ast::MergeClause clause{.is_matched = node.matched,
+                          .condition = TRY(convert_optional_expression(node.condition, depth))};
+  if (node.commandType == CMD_INSERT) {
+    ast::Insert insert = TRY(convert_insert_target(relation, node.targetList, node.override));
+    if (node.values != nullptr) {
+      ast::Values values{.rows = {TRY(convert_expressions(node.values, depth))}};
+      insert.source = std::make_shared<const ast::Query>(ast::Query{.body = std::move(values)});
+    }
+    clause.action = std::move(insert);
+  } else if (node.commandType == CMD_UPDATE) {
+    clause.action = ast::Update{.table = TRY(convert_target_table(relation)),
+                                .assignments = TRY(convert_assignments(node.targetList, depth))};
+  } else if (node.commandType == CMD_DELETE) {
+    clause.action = ast::Delete{.table = TRY(convert_target_table(relation))};
+  }
+  return clause;
+}
+
+Result<void> convert_merge(const MergeStmt& node, ast::Query& query, int depth) {
+  TRY(convert_with_clause(node.withClause, query, depth));
+  if (query.is_recursive) return make_syntax_error("MERGE cannot have WITH RECURSIVE", -1);
+  ast::Merge& merge = query.body.emplace<ast::Merge>();
+  merge.table = TRY(convert_target_table(*node.relation));
+  merge.source = TRY(convert_from_item(node.sourceRelation, depth));
+  merge.condition = TRY(convert_expression(node.joinCondition, depth));
+  for (const MergeWhenClause* clause : get_elements<MergeWhenClause>(node.mergeWhenClauses)) {
+    if (std::ranges::any_of(merge.clauses, [&](const ast::MergeClause& earlier) {
+          return earlier.is_matched == clause->matched && !earlier.condition;
+        })) {
+      return make_syntax_error("a WHEN clause follows one of its kind that has no condition", -1);
+    }
+    merge.clauses.push_back(TRY(convert_merge_clause(*clause, *node.relation, depth)));
+  }
+  return {};
+}
+
 Result<ast::QueryPointer> convert_query_node(const void* node, int depth) {
   TRY(check_depth(depth));
   auto query = std::make_shared<ast::Query>();
@@ -321,7 +374,8 @@ Result<ast::QueryPointer> convert_query_node(const void* node, int depth) {
       break;
     }
     case T_MergeStmt:
-      return make_unsupported_error("MERGE");
+      TRY(convert_merge(cast_node<MergeStmt>(node), *query, depth));
+      break;
     default:
       return make_unsupported_error("a utility statement in place of a query");
   }

@@ -76,8 +76,11 @@ Result<ast::UtilityStatement> convert_transaction_statement(const TransactionStm
 // The result has no value for FROM CURRENT.
 Result<ast::SettingAssignment> convert_assignment(const VariableSetStmt& statement) {
   ast::SettingAssignment assignment{.name = copy_string(statement.name)};
-  TRY(reject_unsupported({{assignment.name == "role" || assignment.name == "session_authorization",
-                           "changing the role of a session"}}));
+  if (assignment.name == "session_authorization") {
+    TRY(reject_unsupported({{statement.kind == VAR_SET_VALUE, "SET SESSION AUTHORIZATION"}}));
+    // Only SET ROLE can have changed the user.
+    assignment.name = "role";
+  }
   if (statement.kind == VAR_SET_VALUE) {
     std::vector<std::string> values;
     for (const Node* argument : get_elements(statement.args)) {

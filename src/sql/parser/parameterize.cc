@@ -54,6 +54,9 @@ class Parameterizer {
               replace_in_each(update.assignments, update.from, update.where);
             },
             [&](ast::Delete& deletion) { replace_in_each(deletion.from, deletion.where); },
+            [&](ast::Merge& merge) {
+              replace_in_each(merge.source, merge.condition, merge.clauses);
+            },
         },
         query.body);
     if (!keeps_limit) replace_in_each(query.limit, query.offset);
@@ -78,6 +81,14 @@ class Parameterizer {
   }
 
   void replace_literals(ast::Assignment& assignment) { replace_literals(assignment.value); }
+
+  void replace_literals(ast::MergeClause& clause) {
+    replace_literals(clause.condition);
+    if (auto* update = std::get_if<ast::Update>(&clause.action))
+      replace_literals(update->assignments);
+    auto* insert = std::get_if<ast::Insert>(&clause.action);
+    if (insert != nullptr && insert->source) replace_literals(insert->source);
+  }
 
   void replace_literals(ast::FromItem& item) {
     if (auto* table = std::get_if<ast::DerivedTable>(&item.source)) replace_literals(table->query);

@@ -137,7 +137,7 @@ struct Project {
   std::vector<Assignment> assignments;
   // The input is a view, and only conditions that cannot reveal the rows it omits may move into it.
   bool is_security_barrier = false;
-  // The assignment calls a function in FROM, which runs even if nothing reads its result.
+  // The assignments stand for a function in FROM, which runs even if nothing reads its result.
   bool is_table_function = false;
 };
 
@@ -361,13 +361,22 @@ struct OnConflict {
   std::vector<Expression> conjuncts;
 };
 
+// A WHEN clause of MERGE.
+struct MergeClause {
+  bool is_matched = false;
+  std::vector<Expression> conjuncts;
+  // An index into Modify::merge_actions. Absent for DO NOTHING.
+  std::optional<std::size_t> action_index;
+};
+
 // Changes one table, and outputs a row for each changed row.
 struct Modify {
-  enum class Kind : std::uint8_t { kInsert, kUpdate, kDelete };
+  enum class Kind : std::uint8_t { kInsert, kUpdate, kDelete, kMerge };
 
   Kind kind = Kind::kInsert;
   const TableSchema* table = nullptr;
-  // Unused by kDelete. After a conflict that updates a row, these slots hold the updated row.
+  // Unused by kDelete and kMerge. After a conflict that updates a row, these slots hold the updated
+  // row.
   NewRow new_row;
   // The columns in SET, also that of ON CONFLICT.
   std::vector<bool> updated_columns;
@@ -377,6 +386,9 @@ struct Modify {
   Slot key_slot = 0;
   Slot value_slot = 0;
   std::optional<OnConflict> on_conflict;
+  // kMerge applies the first clause that holds for a row. key_slot is NULL if it has no match.
+  std::vector<MergeClause> merge_clauses;
+  std::vector<Modify> merge_actions;
 
   // Planned. No part of a statement may see its writes, so they wait until its end unless the
   // planner shows that nothing would read them.

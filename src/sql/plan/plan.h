@@ -15,11 +15,12 @@ struct ResultColumn {
   Type type;
 };
 
-enum class QueryCommand : std::uint8_t { kSelect, kInsert, kUpdate, kDelete };
+enum class QueryCommand : std::uint8_t { kSelect, kInsert, kUpdate, kDelete, kMerge };
 
 // A use of a table or view that the statement names. What a view reads is not included.
 struct RelationAccess {
   ObjectId id = 0;
+  // MERGE has an access for each kind of its actions instead.
   QueryCommand command = QueryCommand::kSelect;
 };
 

@@ -17,6 +17,7 @@ bool has_grant(const RoleSchema* role, Grant grant) {
 Privilege get_required_privilege(QueryCommand command) {
   switch (command) {
     case QueryCommand::kSelect:
+    case QueryCommand::kMerge:
       return Privilege::kSelect;
     case QueryCommand::kInsert:
       return Privilege::kInsert;

@@ -40,6 +40,7 @@ struct ExpressionVisitor {
     visit_all(call.call, call.start.offset, call.end.offset);
   }
   void operator()(NewRow& row) const { visit_all(row.assignments, row.checks); }
+  void operator()(MergeClause& clause) const { visit_all(clause.conjuncts); }
   void operator()(OnConflict& clause) const { visit_all(clause.updated_row, clause.conjuncts); }
 
   void operator()(TableScan& scan) const { visit_all(scan.prefix, scan.lower, scan.upper); }
@@ -51,7 +52,9 @@ struct ExpressionVisitor {
   void operator()(Aggregation& aggregation) const { visit_all(aggregation.calls); }
   void operator()(Window& window) const { visit_all(window.calls); }
   void operator()(Limit& limit) const { visit_all(limit.count, limit.offset); }
-  void operator()(Modify& modify) const { visit_all(modify.new_row, modify.on_conflict); }
+  void operator()(Modify& modify) const {
+    visit_all(modify.new_row, modify.on_conflict, modify.merge_clauses, modify.merge_actions);
+  }
 
   template <typename OperationWithoutExpressions>
   void operator()(OperationWithoutExpressions& /*operation*/) const {}
@@ -143,7 +146,8 @@ struct WrittenSlotCollector : SlotCollector {
   void operator()(const RecursiveUnion& operation) const { add(operation.iteration_slot); }
   void operator()(const RowNumber& number) const { add(number.slot); }
   void operator()(const Modify& modify) const {
-    if (modify.kind == Modify::Kind::kDelete) return;
+    std::ranges::for_each(modify.merge_actions, *this);
+    if (modify.kind == Modify::Kind::kDelete || modify.kind == Modify::Kind::kMerge) return;
     const std::size_t column_count = modify.table->columns.size();
     add_range(modify.new_row.first_slot, column_count);
     if (modify.on_conflict && modify.on_conflict->updated_row) {

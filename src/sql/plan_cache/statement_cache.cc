@@ -22,9 +22,7 @@ constexpr std::size_t kMaxSearchPathCount = 64;
 
 // Spares planning ahead for a command that always writes. Only a plan shows that a query does not.
 bool is_writing(const ast::Query& query) {
-  return std::holds_alternative<ast::Insert>(query.body) ||
-         std::holds_alternative<ast::Update>(query.body) ||
-         std::holds_alternative<ast::Delete>(query.body) || !query.locking.empty() ||
+  return query.is_modification() || !query.locking.empty() ||
          std::ranges::any_of(query.with, [](const ast::CommonTableExpression& common_table) {
            return is_writing(*common_table.query);
          });

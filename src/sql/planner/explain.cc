@@ -268,7 +268,7 @@ class OperationFormatter {
   }
 
   std::string operator()(const plan::Modify& modify) const {
-    constexpr std::array<std::string_view, 3> kKinds{"Insert", "Update", "Delete"};
+    constexpr std::array<std::string_view, 4> kKinds{"Insert", "Update", "Delete", "Merge"};
     return fmt::format("{} on {}{}", kKinds.at(static_cast<std::size_t>(modify.kind)),
                        modify.table->name, modify.is_deferred ? " (deferred)" : "");
   }

@@ -142,6 +142,7 @@ class StatementPlanner {
   }
 
   bool must_defer(const Modify& modify, const Node& node) {
+    if (modify.kind == Modify::Kind::kMerge) return true;
     if (modify.kind == Modify::Kind::kInsert) return count_uses(modify.table) > 1;
     const Node& input = node.inputs[0];
     const auto* scan = (input.get_if<plan::Filter>() != nullptr ? input.inputs[0] : input)

@@ -10,6 +10,7 @@
 #include "sql/planner/planner.h"
 #include "sql/plpgsql/reports.h"
 #include "sql/spill/row_store.h"
+#include "txn/conflict_error.h"
 
 namespace quorate::plpgsql {
 namespace {
@@ -315,7 +316,13 @@ class Interpreter {
 
   Result<PendingJump> execute_body(const ReturnQuery& statement) {
     StoredRows stored(context_.get_memory_limits(MemoryUse::kQuery));
-    TRY(store_rows(statement.query, program_.signature.returns_set, stored));
+    const Result<void> outcome =
+        store_rows(statement.query, program_.signature.returns_set, stored);
+    // As in PostgreSQL, the rows before an error stay in the result if a handler catches it.
+    if (!outcome) {
+      if (!stored.rows || !is_data_error(outcome.error()->code)) TRY(outcome);
+      stored.columns = sql_.get_last_columns();
+    }
     if (!stored.columns)
       return make_error(ErrorCode::kSyntaxError, "the statement to return has no rows");
     TRY(result_.check_columns(*stored.columns));
@@ -324,6 +331,7 @@ class Interpreter {
       TRY(context_.nested->check_for_interrupt());
       TRY(result_.add_row(*stored.columns, TRY(stored.rows->read_row(index))));
     }
+    TRY(outcome);
     TRY(set_found(row_count_ > 0));
     return nullptr;
   }

@@ -20,13 +20,16 @@ class RoutineScope {
     if (!routine.is_security_definer) return;
     // The superuser owns every routine.
     user_name_ = context.superuser_name;
+    ++context.definer_depth;
     swap_role();
   }
   RoutineScope(const RoutineScope&) = delete;
   RoutineScope& operator=(const RoutineScope&) = delete;
   ~RoutineScope() {
     if (!routine_.settings.empty()) restore_settings();
-    if (routine_.is_security_definer) swap_role();
+    if (!routine_.is_security_definer) return;
+    --context_.definer_depth;
+    swap_role();
   }
 
   Result<void> apply_settings() {

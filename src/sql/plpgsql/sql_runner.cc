@@ -195,7 +195,8 @@ Result<NestedResult> SqlRunner::execute_bound_sql(BoundSql& bound, RowConsumer c
     return true;
   };
   NestedResult result = TRY(context_.nested->execute_statement(
-      {bound.statement, frame_.parameters, bound.accepts_variables ? &bound.names : nullptr},
+      {bound.statement, frame_.parameters, bound.accepts_variables ? &bound.names : nullptr,
+       &last_columns_},
       assigns_outputs ? RowConsumer(keep_row) : consume_row));
   bound.prepared = std::move(result.prepared);
   if (bound.plan != result.plan) {
@@ -246,7 +247,8 @@ Result<NestedResult> SqlRunner::execute_dynamic_query(const Query& query, RowCon
     // Only the last statement has a result.
     result = TRY(context_.nested->execute_statement(
         {.parsed = std::make_shared<ParsedStatement>(source, statement, types),
-         .parameters = parameters},
+         .parameters = parameters,
+         .columns = &last_columns_},
         [&](std::span<const Value> row) {
           return &statement == &statements.back() ? consume_row(row) : Result<bool>(true);
         }));

@@ -33,6 +33,8 @@ class SqlRunner {
   // Returns the plan of a query without running it, or null for another statement.
   Result<std::shared_ptr<const Plan>> plan_sql(const Sql& sql);
   Result<NestedResult> execute_query(const Query& query, RowConsumer consume_row);
+  // Returns the columns of the last statement that has started, even if it has then failed.
+  [[nodiscard]] const Columns& get_last_columns() const { return last_columns_; }
 
   Result<TypedValue> evaluate_value(const Sql& expression);
   Result<Value> evaluate_as(const Sql& expression, TypeId type);
@@ -60,6 +62,7 @@ class SqlRunner {
   Variables& variables_;
   // Holds the parameters of the current statement.
   executor::ExpressionFrame frame_;
+  Columns last_columns_;
 };
 
 }  // namespace quorate::plpgsql

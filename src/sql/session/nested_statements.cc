@@ -35,6 +35,17 @@ bool is_catchable(ErrorCode code) {
          code != ErrorCode::kTransactionRollback;
 }
 
+// A volatile routine sees the writes before the FETCH, unlike the cursor that calls it.
+Result<Value> run_at_fetch_time(SessionContext& context, absl::FunctionRef<Result<Value>()> body) {
+  Transaction& cursor_transaction = *context.transaction;
+  const ContextScope scope(context, *context.portal_outer_transaction, *context.get_catalog());
+  const std::optional<std::size_t> write_count = std::exchange(context.portal_write_count, {});
+  cursor_transaction.limit_visible_writes(std::nullopt);
+  Result<Value> result = body();
+  cursor_transaction.limit_visible_writes(context.portal_write_count = write_count);
+  return result;
+}
+
 // Includes the search of an UPDATE, a DELETE or a locking clause.
 bool reads_rows(const Plan& plan) {
   return plan.calls_stable_routine ||
@@ -77,6 +88,7 @@ Result<Value> NestedStatementExecutor::run_routine_body(bool is_volatile,
   StatementFrame frame{.nested_access = is_volatile ? TableAccess::kFull : TableAccess::kRead};
   const auto pop_frame = push_frame(frame);
   if (is_volatile) frame.snapshot = nullptr;
+  if (is_volatile && context_.is_reading_portal) return run_at_fetch_time(context_, body);
   if (context_.catalog == context_.get_catalog().get()) return body();
   // A schema change or a cursor has a catalog of its own, but a plan needs its owner.
   const absl::Cleanup restore_catalog = [this, owner = context_.get_catalog(),
@@ -109,6 +121,7 @@ Result<NestedResult> NestedStatementExecutor::execute_statement(const NestedStat
   Portal portal;
   std::shared_ptr<CachedPlan> plan = TRY(prepare_portal(statement, portal));
   TRY(start_portal(plan, portal));
+  if (statement.columns != nullptr) *statement.columns = portal.columns;
   std::uint64_t row_count = 0;
   while (true) {
     Result<std::optional<std::span<const Value>>> result = portal.rows.read_row();

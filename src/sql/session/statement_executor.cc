@@ -17,7 +17,8 @@ namespace {
 using Columns = StatementExecutor::Columns;
 
 // Indexed by QueryCommand. The 0 is the OID that PostgreSQL once reported for an inserted row.
-constexpr std::array<std::string_view, 4> kQueryTags = {"SELECT", "INSERT 0", "UPDATE", "DELETE"};
+constexpr std::array<std::string_view, 5> kQueryTags = {"SELECT", "INSERT 0", "UPDATE", "DELETE",
+                                                        "MERGE"};
 
 std::string_view get_command_name(const Plan& plan) {
   if (plan.command == QueryCommand::kSelect) return "a SELECT that writes or locks rows";
@@ -185,6 +186,8 @@ Result<void> StatementExecutor::read_at_snapshot(Portal& portal, const PortalSna
                                                  absl::FunctionRef<Result<void>()> read) {
   TRY(transactions_.acquire_snapshot());
   Transaction& transaction = snapshot.transaction ? *snapshot.transaction : *context_.transaction;
+  context_.portal_outer_transaction = context_.transaction;
+  context_.portal_write_count = snapshot.write_count;
   const ContextScope scope(context_, transaction,
                            snapshot.catalog ? *snapshot.catalog : *context_.catalog);
   transaction.limit_visible_writes(snapshot.write_count);

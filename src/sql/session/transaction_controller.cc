@@ -628,6 +628,9 @@ Result<void> TransactionController::replay_transaction(Error conflict) {
                           "The transaction was replayed, but a result already sent has changed.");
       },
       ExecutionKind::kReplay);
+  // The client does not know of the session locks that a failed replay has acquired.
+  if (SessionLocks* locks = context_.find_locks(); locks != nullptr && !result)
+    locks->discard_execution();
   if (result || result.error()->code != kRefused) return result;
   conflict->detail = result.error()->message;
   return Failure(std::move(conflict));

@@ -236,6 +236,7 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::Discard& statem
                       "DISCARD ALL cannot run inside a transaction block");
   }
   context_.sequences.discard_values();
+  TRY(context_.settings.set_value("role", {}, /*is_local=*/false, /*has_snapshot=*/false));
   context_.settings.reset_all();
   // As in PostgreSQL, a later error of the pipeline does not undo the reset. The transaction
   // continues, so it keeps its modes.

@@ -270,7 +270,6 @@ constexpr std::string_view kContent = "content";
 constexpr std::string_view kEmpty;
 constexpr std::string_view kHeap = "heap";
 constexpr std::string_view kHex = "hex";
-constexpr std::string_view kNoRole = "none";
 constexpr std::string_view kNoTimeout = "0";
 constexpr std::string_view kScram = "scram-sha-256";
 
@@ -323,6 +322,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"quorate.on_conflict", "error", store_conflict_policy},
     {"quorate.outage_timeout", "10s", store_timeout<&Values::outage_timeout>},
     {"quorate.read_consistency", "session", store_read_consistency},
+    // Settings::set_value accepts other roles, which a session cannot start with.
     {"role", kNoRole, accept_only<kNoRole>},
     {"row_security", "on", accept_boolean},
     {"search_path", kDefaultSearchPath, store_search_path},

@@ -24,6 +24,8 @@ struct SettingValues {
 
   // The names need not exist.
   std::vector<std::string> search_path;
+  // The ObjectId of the setting "role". Absent for the role that has logged in.
+  std::optional<std::uint32_t> role_id;
   TimeZone time_zone;
   DateOrder date_order = DateOrder::kDefault;
   IntervalStyle interval_style = IntervalStyle::kPostgres;
@@ -78,6 +80,7 @@ struct SettingDefinition {
   SettingKind kind = SettingKind::kPlain;
 };
 
+inline constexpr std::string_view kNoRole = "none";
 inline constexpr std::string_view kServerVersion = "15.0 (Quorate 0.4)";
 
 // Sorted by name, ignoring case.

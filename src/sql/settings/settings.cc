@@ -62,8 +62,27 @@ bool is_transaction_mode(std::string_view name) {
   return definition != nullptr && definition->kind == SettingKind::kTransactionMode;
 }
 
+bool is_role_setting(std::string_view name) {
+  return absl::AsciiStrToLower(std::string(name)) == "role";
+}
+
+void copy_role(const SettingValues& source, SettingValues& target) {
+  target.role_id = source.role_id;
+  for (const char* name : {"role", "is_superuser"}) {
+    target.texts[name] = source.texts.at(name);
+  }
+}
+
+Result<void> store_role(const RoleSwitch& roles, std::string_view name, SettingValues& values) {
+  const RoleSwitch::Role role = TRY(roles.resolve_role(name));
+  values.role_id = name == kNoRole ? std::nullopt : std::optional(role.id);
+  values.texts["role"] = name;
+  values.texts["is_superuser"] = role.is_superuser ? "on" : "off";
+  return {};
+}
+
 Result<void> check_setting_privilege(std::string_view name, bool is_superuser) {
-  if (is_superuser || !is_privileged_setting(name)) return {};
+  if (is_superuser || !is_privileged_setting(name) || is_role_setting(name)) return {};
   return make_error(ErrorCode::kInsufficientPrivilege, R"(permission denied to set parameter "{}")",
                     find_setting_definition(name)->name);
 }
@@ -72,7 +91,8 @@ Result<void> check_setting_privilege(std::string_view name, bool is_superuser) {
 
 bool is_privileged_setting(std::string_view name) {
   const SettingDefinition* definition = find_setting_definition(name);
-  return definition != nullptr && definition->kind == SettingKind::kPrivileged;
+  return definition != nullptr &&
+         (definition->kind == SettingKind::kPrivileged || is_role_setting(name));
 }
 
 Result<std::vector<Error>> Settings::initialize(
@@ -144,7 +164,8 @@ Result<void> Settings::set_value(std::string_view name, std::optional<std::strin
   const auto copy_with_value =
       [&](const SettingValues& values) -> Result<std::shared_ptr<const SettingValues>> {
     auto copy = std::make_shared<SettingValues>(values);
-    TRY(store_value(name, new_text, *copy));
+    TRY(is_role_setting(name) ? store_role(roles_, new_text, *copy)
+                              : store_value(name, new_text, *copy));
     // The text does not distinguish DateOrder::kDefault.
     if (!text && find_setting_definition(name) == find_setting_definition("DateStyle")) {
       copy->date_order = initial_->date_order;
@@ -183,15 +204,24 @@ void Settings::reset_all() {
   for (const auto& [name, text] : state_.current->texts) {
     if (is_transaction_mode(name)) values->texts.emplace(name, text);
   }
+  copy_role(*state_.current, *values);
+  std::shared_ptr<const SettingValues> persistent = initial_;
+  if (state_.persistent->role_id) {
+    const auto copy = std::make_shared<SettingValues>(*initial_);
+    copy_role(*state_.persistent, *copy);
+    persistent = copy;
+  }
   restore_snapshot({.current = std::move(values),
-                    .persistent = initial_,
+                    .persistent = std::move(persistent),
                     .custom_name_count = state_.custom_name_count});
 }
 
 void Settings::restore_snapshot(const Snapshot& snapshot) {
   state_.custom_name_count = snapshot.custom_name_count;
   if (state_.current == snapshot.current && state_.persistent == snapshot.persistent) return;
+  const bool changes_role = state_.current && state_.current->role_id != snapshot.current->role_id;
   state_ = snapshot;
+  if (changes_role) roles_.apply_role(*state_.current);
   evaluation_.time_zone = state_.current->time_zone;
   evaluation_.date_order = state_.current->date_order;
   evaluation_.interval_style = state_.current->interval_style;

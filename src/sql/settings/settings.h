@@ -12,8 +12,24 @@
 
 namespace quorate {
 
-// Returns whether only a superuser may set name.
+// Returns whether the catalog decides if a session may set name.
 [[nodiscard]] bool is_privileged_setting(std::string_view name);
+
+// Connects the setting "role" with the session that has it.
+class RoleSwitch {
+ public:
+  struct Role {
+    ObjectId id = 0;
+    bool is_superuser = false;
+  };
+
+  virtual ~RoleSwitch() = default;
+
+  // Fails unless the session may switch to the role. name can be kNoRole.
+  [[nodiscard]] virtual Result<Role> resolve_role(std::string_view name) const = 0;
+  // Called when the current values have another role_id, also after a rollback.
+  virtual void apply_role(const SettingValues& values) = 0;
+};
 
 // The settings of one session. Changes are transactional. Values are immutable and shared, so that
 // a transaction that changes nothing pays only for pointer comparisons.
@@ -29,7 +45,8 @@ class Settings {
   };
 
   // Keeps the time zone, date order and output formats of evaluation up to date.
-  explicit Settings(EvaluationContext& evaluation) : evaluation_(evaluation) {}
+  Settings(EvaluationContext& evaluation, RoleSwitch& roles)
+      : evaluation_(evaluation), roles_(roles) {}
 
   // Must be the first call. options.settings take precedence over stored_settings. One of those
   // that has become invalid must not prevent a login, so it is skipped and its error is returned.
@@ -63,6 +80,7 @@ class Settings {
   // transaction has run a query, after which its modes can only be restricted.
   Result<void> set_value(std::string_view name, std::optional<std::string_view> text, bool is_local,
                          bool has_snapshot);
+  // Keeps the role, as in PostgreSQL.
   void reset_all();
 
   // An unchosen date order is reported as MDY, so a pooler that restores it seems to choose MDY.
@@ -91,7 +109,8 @@ class Settings {
   Result<void> check_mode_change(const SettingValues& values) const;
 
   EvaluationContext& evaluation_;
-  // As of the session's catalog, whereas the setting is_superuser is that of the login.
+  RoleSwitch& roles_;
+  // As of the session's catalog, whereas the setting is_superuser is that of the login or SET ROLE.
   bool is_superuser_ = false;
   Snapshot state_;
   std::shared_ptr<const SettingValues> committed_;

@@ -80,12 +80,16 @@ class StatementSnapshot {
       : owner_(context.statement),
         memory_(memory),
         table_ids_(table_ids),
-        tracks_all_tables_(tracks_all_tables) {}
+        tracks_all_tables_(tracks_all_tables),
+        first_write_index_(context.written_rows.get_write_count()) {}
 
   // Returns the record for a change that context.statement makes, or nullptr if none is needed.
   ChangedRows* find_recorder(const StatementContext& context, const TableSchema& table);
   ChangedRows& get_changed_rows(const TableSchema& table);
   [[nodiscard]] std::span<const ObjectId> get_table_ids() const { return table_ids_; }
+
+  // Returns WrittenRows::get_write_count as of the start of the statement.
+  [[nodiscard]] std::size_t get_first_write_index() const { return first_write_index_; }
 
   // Call if a scan of the statement could meet the statement's own later writes.
   void hide_own_writes() { hides_own_writes_ = true; }
@@ -101,6 +105,7 @@ class StatementSnapshot {
   MemoryAccount& memory_;
   std::span<const ObjectId> table_ids_;
   bool tracks_all_tables_;
+  std::size_t first_write_index_;
   bool hides_own_writes_ = false;
   bool defers_new_keys_ = false;
   std::map<ObjectId, ChangedRows> rows_by_table_;

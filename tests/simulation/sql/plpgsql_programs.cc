@@ -31,6 +31,8 @@ Result<void> transfer_in_do_block(SqlClient& client, const SqlDataset& dataset) 
 
 // While the trigger exists, the changes of each row of stock add up to its amount.
 constexpr const char* kSchema = R"(
+  CREATE ROLE teller;
+  GRANT SELECT, UPDATE ON accounts TO teller;
   CREATE TABLE stock (id int PRIMARY KEY, amount int);
   CREATE TABLE stock_changes (id int, change int);
   CREATE FUNCTION audit_stock() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
@@ -66,6 +68,27 @@ Result<void> change_stock(SqlClient& client, const SqlDataset& /*dataset*/) {
   return expect_no_rows(client, kSelectUnauditedStock);
 }
 
+// MERGE updates both accounts, and inserts or updates audited rows.
+Result<void> merge_rows(SqlClient& client, const SqlDataset& dataset) {
+  const std::size_t source = client.random.draw_index(dataset.account_count - 1);
+  const std::size_t stock_id = client.random.draw_index(12);
+  const bool switches_role = client.random.draw_bool(0.3);
+  return client.run_transaction([&]() -> Result<void> {
+    if (switches_role) TRY(client.write("SET LOCAL ROLE teller"));
+    TRY(client.write(fmt::format(
+        "MERGE INTO accounts USING (VALUES ({0}, -1), ({0} + 1, 1)) s (id, amount) ON accounts.id "
+        "= s.id WHEN MATCHED THEN UPDATE SET balance = balance + amount",
+        source)));
+    if (switches_role) TRY(client.write("RESET ROLE"));
+    TRY(client.write(fmt::format(
+        "MERGE INTO stock USING generate_series({0}, {0} + 1) n ON id = n WHEN MATCHED THEN UPDATE "
+        "SET amount = amount + 1 WHEN NOT MATCHED THEN INSERT VALUES (n, 1)",
+        stock_id)));
+    return client.write(
+        fmt::format("VALUES ('account {}', -1), ('account {}', 1)", source, source + 1));
+  });
+}
+
 // Each concurrent write must either be copied or fire the new trigger.
 Result<void> replace_audit_trigger(SqlClient& client, const SqlDataset& /*dataset*/) {
   const std::size_t variant = client.random.draw_index(3);
@@ -98,6 +121,7 @@ std::vector<SqlProgram> list_programs() {
   programs.push_back({"transfer_in_do_block", transfer_in_do_block, 1, "23514"});
   programs.push_back({"transfer_in_function", transfer_in_function, 1, "23514"});
   programs.push_back({"change_stock", change_stock, 1, ""});
+  programs.push_back({"merge_rows", merge_rows, 1, "23505 23514"});
   programs.push_back({"replace_audit_trigger", replace_audit_trigger, 0.3, ""});
   return programs;
 }

@@ -239,3 +239,43 @@ SELECT CASE WHEN id < 2 THEN n END FROM generate_series(1, 3) id, check_limit(id
 SELECT 1 FROM (SELECT * FROM check_limit(2)) checked;
 INSERT INTO parcel (id) SELECT 77 FROM check_limit(2);
 SELECT 1 FROM current_setting('missing_setting');
+
+-- A volatile function sees the writes before the FETCH.
+CREATE TABLE gauge (id int PRIMARY KEY, level int);
+INSERT INTO gauge VALUES (1, 0), (2, 0), (3, 0);
+CREATE FUNCTION read_gauge(n int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT level FROM gauge WHERE id = n); END $$;
+BEGIN;
+DECLARE first_levels CURSOR FOR SELECT id, level, read_gauge(id) FROM gauge;
+FETCH 1 FROM first_levels;
+UPDATE gauge SET level = 5;
+DECLARE later_levels CURSOR FOR SELECT id, level, read_gauge(id) FROM gauge;
+FETCH 1 FROM first_levels;
+FETCH 1 FROM later_levels;
+UPDATE gauge SET level = 6;
+FETCH ALL FROM first_levels;
+FETCH ALL FROM later_levels;
+ROLLBACK;
+
+CREATE FUNCTION list_quotients() RETURNS SETOF int LANGUAGE plpgsql AS $$ BEGIN RETURN QUERY SELECT 6 / (3 - g) FROM generate_series(1, 4) g; EXCEPTION WHEN division_by_zero THEN RETURN NEXT -1; END $$;
+SELECT * FROM list_quotients();
+
+CREATE DOMAIN fill_level AS int CHECK (VALUE > 0);
+CREATE FUNCTION list_levels() RETURNS SETOF fill_level LANGUAGE sql AS 'SELECT 1::fill_level';
+CREATE FUNCTION list_level_pairs() RETURNS TABLE (n int, level fill_level) LANGUAGE sql AS 'SELECT 1, 1::fill_level';
+CREATE TABLE copied_levels AS SELECT list_levels(), * FROM list_level_pairs();
+-- errors
+INSERT INTO copied_levels VALUES (-1, 1, 1);
+INSERT INTO copied_levels VALUES (1, 1, -1);
+
+-- A statement cannot change a row that one of its functions has written.
+CREATE FUNCTION touch_gauge(n int) RETURNS int LANGUAGE sql AS 'INSERT INTO gauge VALUES (n, 0) ON CONFLICT (id) DO UPDATE SET level = gauge.level RETURNING id';
+CREATE FUNCTION try_gauge(n int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN touch_gauge(n) / 0; EXCEPTION WHEN division_by_zero THEN RETURN n; END $$;
+-- errors
+INSERT INTO gauge VALUES (touch_gauge(10), 2) ON CONFLICT (id) DO UPDATE SET level = 7;
+INSERT INTO gauge VALUES (touch_gauge(1), 2) ON CONFLICT (id) DO UPDATE SET level = 7;
+UPDATE gauge SET level = touch_gauge(id) WHERE id = 2;
+
+INSERT INTO gauge VALUES (touch_gauge(10), 2) ON CONFLICT DO NOTHING;
+INSERT INTO gauge VALUES (try_gauge(1), 2) ON CONFLICT (id) DO UPDATE SET level = 7;
+UPDATE gauge SET level = try_gauge(id) WHERE id = 2;
+SELECT * FROM gauge ORDER BY id;

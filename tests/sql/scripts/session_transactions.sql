@@ -197,7 +197,7 @@ SHOW work_mem;
 SELECT to_regclass('public.chained')::text, to_regclass('missing'), to_regclass('missing.chained');
 
 -- unsupported
-SET ROLE postgres;
+SET SESSION AUTHORIZATION postgres;
 SET session_replication_role = replica;
 
 -- A prepared statement keeps the values that its literals had when it was prepared.

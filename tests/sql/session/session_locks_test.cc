@@ -211,5 +211,17 @@ TEST_F(SessionLocksTest, ReplayFindsTheClaimedRowAfterAnEarlierOneIsReleased) {
   EXPECT_THAT(session_.select_rows("TABLE pg_locks"), has_responses());
 }
 
+TEST_F(SessionLocksTest, FailedReplayReleasesTheSessionLockThatOnlyItAcquired) {
+  session_.run_statements(
+      "INSERT INTO results VALUES (0); CREATE FUNCTION add_one() RETURNS int LANGUAGE plpgsql AS "
+      "$$ DECLARE n int; BEGIN UPDATE results SET total = total + 1 RETURNING total INTO n; "
+      "IF n > 1 THEN PERFORM pg_advisory_lock(1); END IF; RETURN n; END $$");
+  session_.run_statements("SET quorate.on_conflict = replay");
+  session_.run_statements("BEGIN; SELECT add_one()");
+  peer_.run_statements("UPDATE results SET total = total + 10");
+  EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("ERROR 40001"));
+  EXPECT_THAT(session_.select_rows("TABLE pg_locks"), has_responses());
+}
+
 }  // namespace
 }  // namespace quorate

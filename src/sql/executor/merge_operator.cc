@@ -1,0 +1,97 @@
+#include "sql/executor/merge_operator.h"
+
+#include <deque>
+
+#include "sql/evaluator/evaluator.h"
+#include "sql/executor/row_modifier.h"
+
+namespace quorate::executor {
+namespace {
+
+using Kind = plan::Modify::Kind;
+
+class MergeOperator final : public Operator {
+ public:
+  MergeOperator(OperatorParts parts, const plan::Modify& merge)
+      : Operator(std::move(parts)), merge_(merge) {
+    for (const plan::Modify& action : merge.merge_actions) {
+      actions_.emplace_back(get_frame(), action);
+    }
+  }
+
+  Result<void> open() override {
+    // This is the order of the statement-level triggers in PostgreSQL.
+    for (const Kind kind : {Kind::kInsert, Kind::kUpdate, Kind::kDelete}) {
+      for (Action& action : actions_) {
+        if (action.kind == kind) TRY(action.modifier.begin_statement());
+      }
+    }
+    return get_input().open();
+  }
+
+  Result<bool> advance() override {
+    while (TRY(get_input().advance())) {
+      Action* const action = TRY(select_action());
+      if (action != nullptr && TRY(apply_action(*action))) return true;
+    }
+    return false;
+  }
+
+ private:
+  struct Action {
+    Action(Frame& frame, const plan::Modify& modify)
+        : kind(modify.kind),
+          queue(frame, modify),
+          modifier(frame, queue, modify, modify.kind, modify.new_row) {}
+
+    Kind kind;
+    WriteQueue queue;
+    RowModifier modifier;
+  };
+
+  void release_resources() override {
+    for (Action& action : actions_) {
+      action.queue.clear();
+    }
+  }
+
+  // Returns nullptr if the current row needs no change.
+  Result<Action*> select_action() {
+    Frame& frame = get_frame();
+    const bool is_matched = !frame.slots[merge_.key_slot].is_null();
+    for (const plan::MergeClause& clause : merge_.merge_clauses) {
+      if (clause.is_matched == is_matched && TRY(evaluate_conjuncts(frame, clause.conjuncts)))
+        return clause.action_index ? &actions_[*clause.action_index] : nullptr;
+    }
+    return nullptr;
+  }
+
+  // Returns false if a trigger has skipped the row.
+  Result<bool> apply_action(Action& action) {
+    Frame& frame = get_frame();
+    StoredRow old_row;
+    if (action.kind != Kind::kInsert) {
+      old_row = {frame.slots[merge_.key_slot].get_string(),
+                 frame.slots[merge_.value_slot].get_string()};
+      if (find_row_change(frame, *merge_.table, old_row.key)) {
+        return make_error(
+            ErrorCode::kCardinalityViolation,
+            R"(MERGE cannot change a row of "{}" twice: several source rows match it)",
+            merge_.table->name);
+      }
+    }
+    return TRY(action.modifier.prepare_row(old_row)) && TRY(action.modifier.write_row(old_row));
+  }
+
+  const plan::Modify& merge_;
+  // One for each of merge_.merge_actions.
+  std::deque<Action> actions_;
+};
+
+}  // namespace
+
+std::unique_ptr<Operator> make_merge_operator(OperatorParts parts, const plan::Modify& merge) {
+  return std::make_unique<MergeOperator>(std::move(parts), merge);
+}
+
+}  // namespace quorate::executor
