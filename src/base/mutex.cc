@@ -19,7 +19,7 @@ constexpr std::chrono::microseconds kPollTime{1000};
 
 }  // namespace
 
-void Mutex::wait_and_lock() {
+void Mutex::wait_and_lock() ABSL_NO_THREAD_SAFETY_ANALYSIS {
   using Clock = std::chrono::steady_clock;
   while (true) {
     const Clock::time_point start = Clock::now();

@@ -15,13 +15,21 @@ namespace quorate {
 class ABSL_LOCKABLE Mutex {
  public:
   void lock() ABSL_EXCLUSIVE_LOCK_FUNCTION() {
-    if (!try_lock()) [[unlikely]] {
+    std::uint32_t expected = kUnlocked;
+    if (!state_.compare_exchange_strong(expected, kLocked)) [[unlikely]] {
       wait_and_lock();
     }
   }
 
+  // This and unlock are sequentially consistent, so a thread that has unlocked sees every atomic
+  // store that preceded a failed try_lock.
+  bool try_lock() ABSL_EXCLUSIVE_TRYLOCK_FUNCTION(true) {
+    std::uint32_t expected = kUnlocked;
+    return state_.compare_exchange_strong(expected, kLocked);
+  }
+
   void unlock() ABSL_UNLOCK_FUNCTION() {
-    if (state_.exchange(kUnlocked, std::memory_order_release) == kContended) [[unlikely]] {
+    if (state_.exchange(kUnlocked) == kContended) [[unlikely]] {
       wake_waiters();
     }
   }
@@ -31,11 +39,6 @@ class ABSL_LOCKABLE Mutex {
   static constexpr std::uint32_t kLocked = 1;
   // Locked, and a thread may be blocked.
   static constexpr std::uint32_t kContended = 2;
-
-  bool try_lock() {
-    std::uint32_t expected = kUnlocked;
-    return state_.compare_exchange_strong(expected, kLocked, std::memory_order_acquire);
-  }
 
   void wait_and_lock();
   void wake_waiters();

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
+#include <vector>
 
 #include "base/check.h"
 #include "base/mutex.h"
@@ -48,18 +50,35 @@ class Monitor {
   // Holds the monitor until an enclosing MonitorScope ends.
   void hold() { exchange_held(this); }
 
+  // Runs task inside the monitor without waiting for it: at once if the monitor is free or held by
+  // the caller, and otherwise on the thread that holds it, before that thread releases it. task
+  // must not suspend. Only a caller that finds kMaxQueuedTaskCount tasks queued waits.
+  void dispatch_task(Task task);
+
+  // Returns once the tasks of all earlier calls of dispatch_task have run.
+  void flush_tasks();
+
   // Posts task to loop. If that belongs to another thread, this is delayed until the caller holds
   // no monitor, because it can take a system call.
   static void post_task(EventLoop& loop, Task task);
 
  private:
+  static constexpr std::size_t kMaxQueuedTaskCount = 4096;
+
   static void replace_held(Monitor* monitor);
+  // Requires that the calling thread holds no monitor.
+  bool try_hold();
+  void release();
+  void run_queued_tasks();
 
   static inline constinit thread_local Monitor* held_monitor = nullptr;
 
   const Options options_;
   // Waiting threads poll its cache line.
   alignas(64) Mutex mutex_;
+  std::atomic<bool> has_queued_tasks_ = false;
+  alignas(64) Mutex queue_mutex_;
+  std::vector<Task> queued_tasks_ ABSL_GUARDED_BY(queue_mutex_);
 };
 
 // Holds monitor, or none if that is null, and then returns to the previous state. Scopes can nest.

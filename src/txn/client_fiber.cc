@@ -1,5 +1,7 @@
 #include "txn/client_fiber.h"
 
+#include <absl/cleanup/cleanup.h>
+
 namespace quorate {
 namespace {
 
@@ -19,7 +21,6 @@ Failure make_unavailable_error() {
 }  // namespace
 
 void ClientFiber::set_interrupt(std::optional<Error> error) {
-  const MonitorScope lock = writer_.acquire_lock();
   if (!error) {
     shutdown_deadline_.reset();
   } else if ((*error)->code == ErrorCode::kAdminShutdown && !shutdown_deadline_) {
@@ -38,8 +39,8 @@ void ClientFiber::wait_for_outcome(const Attempt& attempt, std::uint64_t tick_co
 }
 
 Result<void> ClientFiber::wait_until_available() {
+  if (writer_.get_reader().is_available()) return get_interrupt();
   const MonitorScope lock = writer_.acquire_lock();
-  if (writer_.is_available()) return get_interrupt();
   const NodeContext& context = writer_.get_context();
   const std::uint64_t first_timeout_tick = context.get_tick_count() + kMinWaitTicks;
   TRY(wait_interruptibly(writer_.get_progress_waiters(), [&] {
@@ -51,20 +52,58 @@ Result<void> ClientFiber::wait_until_available() {
   return {};
 }
 
-Result<void> ClientFiber::synchronize() {
+Result<OpenSnapshot> ClientFiber::open_snapshot(bool includes_pending_commits) {
+  PageReader& reader = writer_.get_reader();
+  TRY(get_interrupt());
+  if (auto snapshot = reader.try_open_snapshot(includes_pending_commits))
+    return std::move(*snapshot);
   const MonitorScope lock = writer_.acquire_lock();
-  return wait_for_round(writer_.get_sync().request_round());
+  TRY(wait_until_available());
+  return reader.open_snapshot(includes_pending_commits);
+}
+
+Result<void> ClientFiber::synchronize() {
+  return wait_for_round(writer_.get_sync_points().request_round());
 }
 
 Result<void> ClientFiber::wait_for_round(std::uint64_t round) {
-  const MonitorScope lock = writer_.acquire_lock();
-  LogSync& sync = writer_.get_sync();
-  while (!sync.is_complete(round)) {
+  SyncPoints& sync_points = writer_.get_sync_points();
+  while (!sync_points.is_complete(round)) {
     TRY(wait_until_available());
-    TRY(wait_interruptibly(sync.get_waiters(round),
-                           [&] { return sync.is_complete(round) || !writer_.is_available(); }));
+    if (!sync_points.try_add_waiter(round, waiter_)) break;
+    waiter_->wait();
+    slice_end_.reset();
+    TRY(get_interrupt());
   }
   return {};
+}
+
+void ClientFiber::submit_and_wait(const Attempt& attempt, absl::FunctionRef<bool()> try_submit) {
+  enum class State : std::uint8_t { kQueued, kSubmitted, kRefused };
+  struct Request {
+    const Attempt& attempt;
+    absl::FunctionRef<bool()> try_submit;
+    std::atomic<State> state = State::kQueued;
+  } request{attempt, try_submit};
+
+  Monitor& monitor = writer_.get_monitor();
+  // The task refers to this stack, which an early wake-up or the end of the process would unwind.
+  const absl::Cleanup finish_request = [&] {
+    if (request.state == State::kQueued) monitor.flush_tasks();
+  };
+  attempt.get_waiters().add(waiter_);
+  monitor.dispatch_task([&request] {
+    if (request.try_submit()) {
+      request.state = State::kSubmitted;
+      return;
+    }
+    WaitList waiters = std::exchange(request.attempt.get_waiters(), {});
+    request.state = State::kRefused;
+    waiters.notify_all();
+  });
+  if (interrupt_ || request.state == State::kRefused || attempt.has_result()) return;
+  waiter_->wait_and_unlock();
+  slice_end_.reset();
 }
 
 bool ClientFiber::yield_if_slice_ended() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 
 #include "runtime/time_slice.h"
@@ -10,7 +12,7 @@ namespace quorate {
 class ReadView;
 
 // The fiber on which one runner's transactions execute: how it waits, yields and is interrupted.
-// The functions that take a WaitList or an Attempt require the writer's lock.
+// The functions that take a WaitList, and wait_for_outcome, require the writer's lock.
 class ClientFiber {
  public:
   explicit ClientFiber(Writer& writer) : writer_(writer) {}
@@ -56,24 +58,19 @@ class ClientFiber {
     });
   }
 
-  // Suspends until event is notified or the runner is interrupted. If is_finished then holds,
-  // returns true without the writer's lock.
-  template <typename Predicate>
-  bool wait_and_unlock_if(WaitList& event, Predicate is_finished) {
-    if (interrupt_) return false;
-    event.add(waiter_);
-    waiter_->wait_and_unlock();
-    slice_end_.reset();
-    if (is_finished()) return true;
-    writer_.get_monitor().hold();
-    return false;
-  }
+  // Has try_submit called under the writer's lock, by whichever thread holds that. If it returns
+  // true, it has submitted attempt, and the fiber sleeps until that has a result or the runner is
+  // interrupted. It may wake earlier. If it has slept, it no longer holds the lock.
+  void submit_and_wait(const Attempt& attempt, absl::FunctionRef<bool()> try_submit);
 
   // Suspends until attempt has a result, or for tick_count ticks. Ignores interrupts.
   void wait_for_outcome(const Attempt& attempt, std::uint64_t tick_count);
 
   // Waits briefly for a writer that is recovering. Fails with kUnavailable.
   Result<void> wait_until_available();
+
+  // Like wait_until_available, and then opens a snapshot.
+  Result<OpenSnapshot> open_snapshot(bool includes_pending_commits = false);
 
   // Waits for a sync_logs round that starts after this call (S3). Fails with kUnavailable.
   Result<void> synchronize();

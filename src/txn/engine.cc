@@ -48,8 +48,7 @@ Result<Snapshot> Engine::pin_applied_snapshot() {
 }
 
 bool Engine::is_available() const {
-  const MonitorScope lock = writer_.acquire_lock();
-  return writer_.is_available();
+  return writer_.get_reader().is_available();
 }
 
 std::vector<HotPage> Engine::get_hot_pages(std::size_t max_count) const {

@@ -61,11 +61,8 @@ class Engine final : public TransactionManager, private Writer::Observer {
   [[nodiscard]] Duration get_cache_lag() const override;
 
  private:
-  void handle_page_changes() override {
-    services_.pending_commits.remove_decided();
-    services_.scheduler.handle_page_changes();
-  }
-  void handle_sync_completion() override { services_.sync_points.handle_sync_completion(); }
+  void handle_page_changes() override { services_.scheduler.handle_page_changes(); }
+
   void handle(NodeId sender, const TurnNotice& notice) override {
     services_.scheduler.handle(sender, notice);
   }

@@ -36,11 +36,13 @@ Result<bool> FreshnessCheck::confirm_leaves() {
   // The version that was read is the higher one if a commit that the view includes is still
   // pending.
   const auto is_unchanged = [&](const LeafRead& read) {
-    const CommittedPage* const page = reader.find_at(read.page, *point->snapshot);
-    return page != nullptr && page->version <= read.version;
+    const std::optional<PageVersion> version =
+        reader.find_version_at(read.page, point->get_snapshot());
+    return version && *version <= read.version;
   };
   if (view_.has_fixed_snapshot() || !view_.get_predecessors().empty() ||
-      point->schema_version != schema_version_ || !std::ranges::all_of(reads_, is_unchanged)) {
+      point->get_schema_version() != schema_version_ ||
+      !std::ranges::all_of(reads_, is_unchanged)) {
     state_ = State::kLeavesChanged;
     reads_.clear();
     return false;

@@ -36,10 +36,10 @@ class FreshnessCheck {
 
   // The earlier the point is requested, the fewer concurrent commits count as missed.
   void request_sync_point();
-  // False without the writer's lock.
   [[nodiscard]] bool has_sync_point() const {
-    return point_ && services_.writer.get_monitor().is_held() && point_->snapshot;
+    return point_ && services_.sync_points.is_complete(point_->round);
   }
+
   Result<SyncPointRef> wait_for_sync_point();
 
   // Returns whether the leaves read so far are unchanged at the sync point. If they are, the view

@@ -118,27 +118,22 @@ Result<void> Runner::run_with_retries(TransactionOptions options, RetryState& re
   using enum Outcome::Kind;
   const std::uint64_t arrival_round = writer_.get_next_sync_round();
   if (options.is_strong) TRY(fiber_.synchronize());
-  options.includes_pending_commits = true;
+
   std::uint32_t retry_count = 0;
   std::uint32_t restart_count = 0;
   std::uint32_t local_loss_count = 0;
   while (true) {
-    std::optional<OpenSnapshot> snapshot;
-    if (!writer_.get_monitor().is_held()) {
-      TRY(fiber_.get_interrupt());
-      snapshot = writer_.get_reader().try_open_published_snapshot();
-    }
-    if (!snapshot) {
-      writer_.get_monitor().hold();
-      TRY(wait_for_turn(retry_state));
-      // A placement or replay must not be suspended between its execution and its commit.
-      if (retry_state.kind == TurnKind::kShared) TRY(exclude_validations(retry_state));
-      TRY(fiber_.wait_until_available());
-      options.is_strong = writer_.get_sync().is_complete(arrival_round);
-      snapshot = writer_.get_reader().open_snapshot();
-    }
-    const Outcome outcome = TRY(execute_on_pages(options, retry_state, body, std::move(*snapshot)));
+    if (retry_state.ticket) writer_.get_monitor().check_held();
+    TRY(wait_for_turn(retry_state));
+    // A placement or replay must not be suspended between its execution and its commit.
+    if (retry_state.kind == TurnKind::kShared) TRY(exclude_validations(retry_state));
+    // This precedes the snapshot, which must include the round's result.
+    options.is_strong = services_.sync_points.is_complete(arrival_round);
+    OpenSnapshot snapshot = TRY(fiber_.open_snapshot(
+        /*includes_pending_commits=*/retry_state.kind == TurnKind::kExclusive));
+    const Outcome outcome = TRY(execute_on_pages(options, retry_state, body, std::move(snapshot)));
     if (outcome.kind == kCommitted) return {};
+    writer_.get_monitor().hold();
     retry_state.follows_cascade = outcome.reason.cause == AbortCause::kPredecessorAborted;
     retry_state.has_restarted |= outcome.kind == kRestarted;
     if (outcome.is_loss) ++retry_count;
@@ -178,7 +173,7 @@ Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& optio
   fiber_.set_restartable_view(outer_view);
   if (result && transaction->is_plain_read() && !retry_state.ticket) return Outcome();
   // An ordinary execution prepares its attempt before it takes the lock.
-  if (!result || !transaction->has_pages() || !transaction->can_prepare_without_lock() ||
+  if (!result || !transaction->has_pages() || transaction->is_long() ||
       transaction->get_view().needs_restart()) {
     writer_.get_monitor().hold();
   }
@@ -231,16 +226,20 @@ Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& optio
   // This releases its snapshot. It also lets its spilled pages be freed once this attempt has lost.
   if (!may_resubmit) transaction.reset();
   writer_.get_monitor().allow_preemption();
-  writer_.get_monitor().hold();
-  if (retry_state.may_run_unlocked && !retry_state.has_restarted && !is_long) {
-    if (auto outcome =
-            validate_or_rebase(prepared, retry_state.duration, options.max_retries > 0)) {
-      return std::move(*outcome);
+  const auto check_overtaking = [&]() -> std::optional<Outcome> {
+    // A speculation that has ended meanwhile has not checked its reads (W9).
+    if (prepared.required_removal_count &&
+        prepared.required_removal_count !=
+            writer_.get_pipeline().get_undecided().get_removal_count()) {
+      prepared.abort_cause = AbortCause::kPredecessorAborted;
     }
-  }
-  prepared.rebaser.reset();
-  if (may_resubmit) return commit_pages(std::move(prepared), retry_state, options.max_retries);
-  return try_commit(std::move(prepared), retry_state);
+    if (!retry_state.may_run_unlocked || retry_state.has_restarted || is_long) return std::nullopt;
+    return validate_or_rebase(prepared, retry_state.duration, options.max_retries > 0);
+  };
+  if (!may_resubmit) return try_commit(prepared, retry_state, check_overtaking);
+  writer_.get_monitor().hold();
+  if (std::optional<Outcome> outcome = check_overtaking()) return std::move(*outcome);
+  return commit_pages(std::move(prepared), retry_state, options.max_retries);
 }
 
 // A short transaction loses to its own writer only if it was suspended, which a claim does not

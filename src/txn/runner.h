@@ -199,10 +199,15 @@ class Runner final : public TransactionRunner, private RowTransaction::LookupObs
   RetryState take_retry_state();
   RetryState create_retry_state(TurnKind kind);
 
-  // After kCommitted, the fiber may no longer hold the writer's lock.
-  Result<Outcome> try_commit(PreparedAttempt&& prepared, RetryState& retry_state);
-  Result<Outcome> submit(PreparedAttempt& prepared, RetryState& retry_state);
-
+  // Submits prepared unless check returns an outcome. check is called under the writer's lock,
+  // possibly on another thread. Afterwards the fiber may hold that lock or not.
+  Result<Outcome> try_commit(PreparedAttempt& prepared, RetryState& retry_state,
+                             absl::FunctionRef<std::optional<Outcome>()> check);
+  // Returns nullopt if it has submitted prepared. Requires the writer's lock, and does not suspend.
+  std::optional<Outcome> try_submit(PreparedAttempt& prepared, RetryState& retry_state);
+  // Requires a submitted attempt. If that has no writes, it can commit ahead of predecessors.
+  Result<Outcome> finish_commit(const AttemptRef& attempt, const Predecessors& predecessors);
+  void record_unconfirmed_loss(const PreparedAttempt& prepared, Outcome& outcome);
   // Fails unless the submitted attempt is then committed or aborted.
   Result<void> wait_for_commit(const Attempt& attempt);
   // Returns whether every version committed as it was read (W6).

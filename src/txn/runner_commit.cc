@@ -22,76 +22,84 @@ Failure make_unknown_outcome_error(std::string_view cause) {
 
 }  // namespace
 
-Result<Runner::Outcome> Runner::try_commit(PreparedAttempt&& prepared, RetryState& retry_state) {
-  SyncPolicy& policy = services_.sync_policy;
-  if (std::ranges::any_of(prepared.confirming_pages,
-                          [&](PageId page) { return policy.is_contended(page); })) {
-    retry_state.ticket.reset();
-    return Outcome{.kind = Outcome::Kind::kUnconfirmed, .write_set = prepared.attempt};
-  }
-  Outcome outcome = TRY(submit(prepared, retry_state));
-  if (outcome.kind == Outcome::Kind::kCommitted) {
-    for (Separator& split : prepared.splits) {
-      services_.maintenance.add_separator(std::move(split));
-    }
-  } else if (!prepared.confirming_pages.empty()) {
-    // The next execution then needs no confirmation.
-    services_.sync_points.request_point();
-    for (const PageId page : outcome.get_lost_pages()) {
-      if (std::ranges::count(prepared.confirming_pages, page) == 0) continue;
-      PROBE("txn.lost_confirmation");
-      policy.record_lost_confirmation(page);
-      outcome.kind = Outcome::Kind::kUnconfirmed;
-    }
-  }
-  return outcome;
-}
-
-Result<Runner::Outcome> Runner::submit(PreparedAttempt& prepared, RetryState& retry_state) {
+Result<Runner::Outcome> Runner::try_commit(PreparedAttempt& prepared, RetryState& retry_state,
+                                           absl::FunctionRef<std::optional<Outcome>()> check) {
   using enum Outcome::Kind;
-  WriteSet& write_set = *prepared.attempt;
-  auto ticket = std::move(retry_state.ticket);
-  // Only an attempt without writes can commit ahead of a predecessor.
-  const Predecessors predecessors =
-      write_set.has_writes() ? Predecessors() : write_set.predecessors;
-  if (write_set.is_empty()) {
-    ticket.reset();
+  const Attempt& attempt = *prepared.attempt;
+  const Predecessors predecessors = attempt.has_writes() ? Predecessors() : attempt.predecessors;
+  std::optional<Outcome> outcome;
+  if (attempt.is_empty()) {
+    writer_.get_monitor().hold();
+    outcome = check();
+    if (outcome) return std::move(*outcome);
+    retry_state.ticket.reset();
     if (TRY(wait_for_predecessors(predecessors))) return Outcome{.kind = kCommitted};
     prepared.abort_cause = AbortCause::kPredecessorAborted;
   }
-  if (prepared.abort_cause) {
-    return Outcome{.kind = kAborted,
-                   .write_set = prepared.attempt,
-                   .reason = {.cause = *prepared.abort_cause}};
+  fiber_.submit_and_wait(attempt, [&] {
+    if (!attempt.is_empty()) outcome = check();
+    if (!outcome) outcome = try_submit(prepared, retry_state);
+    return !outcome;
+  });
+  if (outcome) return std::move(*outcome);
+
+  outcome = TRY(finish_commit(prepared.attempt, predecessors));
+  if (outcome->kind != kCommitted) {
+    record_unconfirmed_loss(prepared, *outcome);
+  } else if (!prepared.splits.empty()) {
+    writer_.get_monitor().dispatch_task(
+        [&maintenance = services_.maintenance, splits = std::move(prepared.splits)]() mutable {
+          for (Separator& split : splits) {
+            maintenance.add_separator(std::move(split));
+          }
+        });
   }
+  return std::move(*outcome);
+}
+
+std::optional<Runner::Outcome> Runner::try_submit(PreparedAttempt& prepared,
+                                                  RetryState& retry_state) {
+  using enum Outcome::Kind;
+  WriteSet& write_set = *prepared.attempt;
+  const auto ticket = std::move(retry_state.ticket);
+  if (std::ranges::any_of(prepared.confirming_pages,
+                          [&](PageId page) { return services_.sync_policy.is_contended(page); })) {
+    return Outcome{.kind = kUnconfirmed, .write_set = prepared.attempt};
+  }
+  const auto refuse = [&](Outcome outcome) {
+    outcome.write_set = prepared.attempt;
+    record_unconfirmed_loss(prepared, outcome);
+    return outcome;
+  };
+  if (prepared.abort_cause)
+    return refuse({.kind = kAborted, .reason = {.cause = *prepared.abort_cause}});
+
   CHECK(retry_state.priority != 0);
   write_set.priority = retry_state.priority;
   if (!ticket || !ticket->has_timed_out() || services_.scheduler.has_held_page(write_set)) {
     std::vector<PageId> pages = services_.scheduler.find_blocked_pages(write_set);
-    if (!pages.empty()) {
-      return Outcome{
-          .kind = kBlocked, .write_set = prepared.attempt, .blocked_pages = std::move(pages)};
-    }
+    if (!pages.empty()) return refuse({.kind = kBlocked, .blocked_pages = std::move(pages)});
   }
 
   if (retry_state.follows_cascade) write_set.priority -= kCascadeSeniority;
   write_set.is_urgent = ticket && ticket->is_contended();
-  const AttemptRef attempt = writer_.get_pipeline().try_submit(std::move(prepared.attempt));
+  writer_.get_pipeline().try_submit(prepared.attempt);
   prepared.pins.release_pages();
-  services_.pending_commits.add(attempt);
-  ticket.reset();
+  return std::nullopt;
+}
+
+Result<Runner::Outcome> Runner::finish_commit(const AttemptRef& attempt,
+                                              const Predecessors& predecessors) {
+  using enum Outcome::Kind;
+  // The attempt is about to be destroyed.
+  attempt->prefetch();
   const auto is_visible = [&reader = writer_.get_reader()](const AttemptRef& candidate) {
     return candidate->is_committed() && reader.is_published(*candidate);
   };
   // After a plain commit, the reply does not have to wait for the writer's lock.
-  const auto is_finished = [&] {
-    // It is about to be destroyed.
-    attempt->prefetch();
-    return is_visible(attempt) &&
-           std::ranges::all_of(predecessors, is_visible, &Predecessor::attempt) &&
-           attempt->altered_trees.empty() && prepared.splits.empty();
-  };
-  if (attempt->has_result() || !fiber_.wait_and_unlock_if(attempt->get_waiters(), is_finished)) {
+  if (!is_visible(attempt) || !attempt->altered_trees.empty() ||
+      !std::ranges::all_of(predecessors, is_visible, &Predecessor::attempt)) {
+    writer_.get_monitor().hold();
     TRY(wait_for_commit(*attempt));
     if (attempt->is_aborted()) {
       return Outcome{.kind = kAborted, .write_set = attempt, .reason = attempt->get_abort_reason()};
@@ -105,6 +113,18 @@ Result<Runner::Outcome> Runner::submit(PreparedAttempt& prepared, RetryState& re
   if (!attempt->pages.empty()) services_.conflicts.record_commit();
   if (!attempt->altered_trees.empty()) TRY(wait_for_schema_change(*attempt));
   return Outcome{.kind = kCommitted};
+}
+
+void Runner::record_unconfirmed_loss(const PreparedAttempt& prepared, Outcome& outcome) {
+  if (prepared.confirming_pages.empty()) return;
+  // The next execution then needs no confirmation.
+  services_.sync_points.request_round();
+  for (const PageId page : outcome.get_lost_pages()) {
+    if (std::ranges::count(prepared.confirming_pages, page) == 0) continue;
+    PROBE("txn.lost_confirmation");
+    services_.sync_policy.record_lost_confirmation(page);
+    outcome.kind = Outcome::Kind::kUnconfirmed;
+  }
 }
 
 // As in PostgreSQL, an interrupt that races with a healthy commit loses. One that finds the attempt

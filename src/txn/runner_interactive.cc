@@ -26,7 +26,7 @@ Result<void> run_without_expiry(ContentionScheduler::Ticket* ticket,
 }  // namespace
 
 Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& options) {
-  const MonitorScope lock = writer_.acquire_lock();
+  const MonitorScope lock = writer_.acquire_lock_if(retry_state_.is_retry);
   const MergeScheduler::Token registration =
       options.requires_current_data ? services_.merges.wait_for_merge(fiber_) : nullptr;
   TransactionOptions effective_options = options;
@@ -48,18 +48,20 @@ Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& opt
     // The query has waited for a session lock, which the retry may need.
     extend_retry_window(writer_.get_context().get_time() - retry_state_.start_time);
   }
-  TRY(fiber_.wait_until_available());
-  retry_state_.start_time = writer_.get_context().get_time();
+
   // A turn starts once this writer's previous attempt on its pages is submitted (S8).
   effective_options.includes_pending_commits |=
       options.requires_current_data && retry_state_.ticket;
-  auto transaction = std::make_unique<RowTransaction>(services_, fiber_, effective_options);
+  OpenSnapshot start = TRY(fiber_.open_snapshot(effective_options.includes_pending_commits));
+  retry_state_.start_time = start.start_time;
+  auto transaction =
+      std::make_unique<RowTransaction>(services_, fiber_, effective_options, std::move(start));
   transaction->set_lookup_observer(*this);
   return transaction;
 }
 
 Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
-  const MonitorScope lock = writer_.acquire_lock();
+  const MonitorScope lock = writer_.acquire_lock_if(retry_state_.ticket != nullptr);
   RetryState retry_state = take_current_state();
   auto& rows = dynamic_cast<RowTransaction&>(*transaction);
   record_duration(rows, retry_state);
@@ -72,6 +74,7 @@ Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
     return Failure(std::move(outcome.error()));
   }
   if (outcome->kind == Outcome::Kind::kCommitted) return {};
+  writer_.get_monitor().hold();
   record_interactive_loss(rows, std::move(retry_state), *outcome);
   return make_loss_error(*outcome);
 }
@@ -228,8 +231,11 @@ void Runner::record_interactive_loss(RowTransaction& rows, RetryState retry_stat
 Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, RetryState& retry_state) {
   TRY(run_without_expiry(retry_state.ticket.get(), [&] { return transaction.finish_execution(); }));
   if (!transaction.has_buffered_work()) {
-    if (transaction.get_pages().has_pages()) TRY(exclude_validations(retry_state));
-    PreparedAttempt prepared = TRY(transaction.get_pages().prepare_attempt());
+    PageTransaction& pages = transaction.get_pages();
+    if (!pages.has_pages() && !pages.is_long() && !transaction.get_changed_leaf()) return Outcome();
+    writer_.get_monitor().hold();
+    if (pages.has_pages()) TRY(exclude_validations(retry_state));
+    PreparedAttempt prepared = TRY(pages.prepare_attempt());
     if (const std::optional<PageId> leaf = transaction.get_changed_leaf()) {
       return Outcome{.kind = Outcome::Kind::kAborted,
                      .write_set = prepared.attempt,
@@ -241,7 +247,7 @@ Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, RetrySt
   // The placement is a one-shot transaction, so it follows the writer's undecided attempts, and is
   // repeated after a lost vote.
   Monitor& monitor = writer_.get_monitor();
-  if (monitor.is_shared() && !retry_state.ticket) Monitor::exchange_held(nullptr);
+
   RowPlacer placer(services_, transaction);
   TRY(run_without_expiry(retry_state.ticket.get(), [&] { return placer.load_leaves(); }));
   RetryState placement{.priority = retry_state.priority,
@@ -273,6 +279,7 @@ Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, RetrySt
   if (!placer.get_conflict() || result.error()->code != ErrorCode::kSerializationFailure) {
     return Failure(std::move(result.error()));
   }
+  monitor.hold();
   retry_state.ticket = std::move(placement.ticket);
   if (!transaction.get_options().is_replayed && !retry_state.is_long()) placer.report_lost_leaves();
   return make_conflict_outcome(placer);
@@ -286,7 +293,8 @@ Result<Runner::Outcome> Runner::commit_pages(PreparedAttempt prepared, RetryStat
   const PagePins pins = std::move(prepared.pins);
   // An aborted attempt forgets them, but its pages still build on theirs (W3).
   const auto predecessors = prepared.attempt->predecessors;
-  Outcome outcome = TRY(try_commit(std::move(prepared), retry_state));
+  const auto skip_check = [] { return std::optional<Outcome>(); };
+  Outcome outcome = TRY(try_commit(prepared, retry_state, skip_check));
   for (std::uint32_t retry_count = 0;
        outcome.kind == Outcome::Kind::kBlocked ||
        (outcome.kind == Outcome::Kind::kAborted && retry_count++ < max_retries);) {
@@ -302,10 +310,10 @@ Result<Runner::Outcome> Runner::commit_pages(PreparedAttempt prepared, RetryStat
     TRY(wait_for_turn(retry_state));
     TRY(exclude_validations(retry_state));
     TRY(fiber_.wait_until_available());
-    outcome = TRY(try_commit({.attempt = std::move(attempt),
-                              .pins = writer_.get_reader().create_pins(),
-                              .splits = splits},
-                             retry_state));
+    PreparedAttempt repeated{.attempt = std::move(attempt),
+                             .pins = writer_.get_reader().create_pins(),
+                             .splits = splits};
+    outcome = TRY(try_commit(repeated, retry_state, skip_check));
   }
   return outcome;
 }

@@ -17,10 +17,12 @@ class SyncPolicy {
   explicit SyncPolicy(const NodeContext& context) : context_(context) {}
 
   // Returns whether the interactive transaction that begins now should synchronize first.
+  // Thread-safe.
   bool should_synchronize() {
-    if (synchronized_begin_count_ == 0) return context_.get_time() < synchronization_end_time_;
-    --synchronized_begin_count_;
-    return true;
+    for (std::uint64_t count = synchronized_begin_count_; count > 0;) {
+      if (synchronized_begin_count_.compare_exchange_weak(count, count - 1)) return true;
+    }
+    return context_.get_time() < synchronization_end_time_.load();
   }
 
   void record_stale_transaction(Duration duration) {
@@ -28,12 +30,12 @@ class SyncPolicy {
         std::min(synchronized_begin_count_ + kBeginsPerFailure, kMaxSynchronizedBeginCount);
     // A long transaction is probably retried after a delay, and on another connection.
     synchronization_end_time_ =
-        std::max(synchronization_end_time_,
+        std::max(synchronization_end_time_.load(),
                  context_.get_time() + std::min(kDurationFactor * duration, kMaxDuration));
   }
 
-  // A query whose plain reads have failed a commit reads busy rows, and would do so again. Unlike
-  // the other functions, is_stale_query needs no lock.
+  // A query whose plain reads have failed a commit reads busy rows, and would do so again. Both
+  // functions are thread-safe.
   void record_stale_query(std::uint64_t fingerprint) {
     StaleQuery& query = stale_queries_.at(fingerprint % stale_queries_.size());
     query.fingerprint = fingerprint;
@@ -66,8 +68,8 @@ class SyncPolicy {
   static constexpr std::uint64_t kContendedPageTicks = 50;
 
   const NodeContext& context_;
-  std::uint64_t synchronized_begin_count_ = 0;
-  MonotonicTime synchronization_end_time_ = MonotonicTime::min();
+  std::atomic<std::uint64_t> synchronized_begin_count_ = 0;
+  std::atomic<MonotonicTime> synchronization_end_time_ = MonotonicTime::min();
   absl::flat_hash_set<PageId> contended_pages_;
   // Indexed by a part of the fingerprint.
   std::array<StaleQuery, 1024> stale_queries_;

@@ -7,20 +7,19 @@
 #include "txn/maintenance/merge_scheduler.h"
 #include "txn/pages/spill_registry.h"
 #include "txn/pages/stamp_generator.h"
-#include "txn/rows/pending_commits.h"
 #include "txn/sharded_trees.h"
-#include "txn/sync_points.h"
 #include "txn/sync_policy.h"
 #include "txn/transaction_limits.h"
 
 namespace quorate {
 
-// What the transactions of one writer share. Guarded by the writer's lock.
+// What the transactions of one writer share. Guarded by the writer's lock, except for what is
+// marked as thread-safe.
 struct TransactionServices {
   TransactionServices(Writer& page_writer, std::size_t pages_per_spill)
       : writer(page_writer),
         spills(*this, pages_per_spill),
-        sync_points(page_writer),
+        sync_points(page_writer.get_sync_points()),
         sync_policy(page_writer.get_context()),
         scheduler(page_writer),
         merges(page_writer),
@@ -30,8 +29,7 @@ struct TransactionServices {
   Writer& writer;
   TransactionLimits limits;
   SpillRegistry spills;
-  PendingCommits pending_commits;
-  SyncPoints sync_points;
+  SyncPoints& sync_points;
   SyncPolicy sync_policy;
   ContentionScheduler scheduler;
   LostSearches lost_searches;
@@ -42,7 +40,7 @@ struct TransactionServices {
   StampGenerator stamps;
   ShardedTreeRegistry sharded_trees;
   // See LockGuards::make_unique_value.
-  std::uint64_t guard_value_count = 0;
+  std::atomic<std::uint64_t> guard_value_count = 0;
 };
 
 }  // namespace quorate

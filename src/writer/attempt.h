@@ -55,7 +55,7 @@ class Attempt : public WriteSet {
   [[nodiscard]] bool is_committed() const { return state_ == AttemptState::kCommitted; }
   [[nodiscard]] bool is_aborted() const { return state_ == AttemptState::kAborted; }
 
-  // Returns whether its client can be answered, if only that the outcome is unknown.
+  // Returns whether its client can be answered, if only that the outcome is unknown. Thread-safe.
   [[nodiscard]] bool has_result() const { return !is_undecided() || has_timed_out_; }
   // Notified when has_result becomes true.
   [[nodiscard]] WaitList& get_waiters() const { return waiters_; }
@@ -145,7 +145,7 @@ class Attempt : public WriteSet {
   AttemptSequence sequence_;
   // Atomic, so that a client learns of its commit without the writer's lock.
   std::atomic<AttemptState> state_ = AttemptState::kVoting;
-  bool has_timed_out_ = false;
+  std::atomic<bool> has_timed_out_ = false;
   std::atomic<std::uint32_t> revision_ = 0;
   AbortReason abort_reason_;
   std::vector<AttemptRef> kept_splits_;

@@ -41,6 +41,7 @@ AttemptRef CommitPipeline::try_submit(MutableAttemptRef attempt) {
     CHECK(has_epoch_);
     attempt->address_chained_redo_by_key();
     votes_.submit(attempt);
+    pending_commits_.add(attempt);
   }
   return attempt;
 }
@@ -164,6 +165,10 @@ void CommitPipeline::tick(bool is_quorum_answering, const NodeSet& answering_nod
 // --- Appending ---
 
 void CommitPipeline::handle_vote_change(bool is_urgent) {
+  if (const std::uint64_t removal_count = undecided_.get_removal_count();
+      std::exchange(pending_removal_count_, removal_count) != removal_count) {
+    pending_commits_.remove_decided();
+  }
   host_.handle_attempt_changes();
   // An empty batch would delay the next one.
   if (needs_entry_ || votes_.get_low_water_mark() < votes_.get_next_sequence()) {
@@ -217,7 +222,6 @@ void CommitPipeline::prefetch_own_attempts(std::span<const MutableAttemptRef> at
     attempt->prefetch();
   }
   for (const MutableAttemptRef& attempt : attempts) {
-    attempt->get_waiters().prefetch();
     for (const PageAccess& access : attempt->pages) {
       recent_writes_.prefetch(access.page);
       cache_.prefetch(access.page);
@@ -260,6 +264,7 @@ void CommitPipeline::apply_own_attempts(EntryId origin,
     }
     attempt->set_committed();
   }
+  pending_commits_.remove_decided();
 }
 
 bool CommitPipeline::apply_foreign_attempts(EntryId origin, std::string_view encoded_attempts) {

@@ -2,6 +2,7 @@
 
 #include "writer/log_appender.h"
 #include "writer/page_allocator.h"
+#include "writer/pending_commits.h"
 #include "writer/recent_writes.h"
 #include "writer/schema_tracker.h"
 #include "writer/speculations.h"
@@ -37,6 +38,7 @@ class CommitPipeline final : private VoteRound::Observer {
   [[nodiscard]] std::uint64_t get_recovery_count() const { return recovery_count_; }
   [[nodiscard]] const SchemaTracker& get_schema() const { return schema_; }
   [[nodiscard]] const UndecidedPages& get_undecided() const { return undecided_; }
+  [[nodiscard]] const PendingCommits& get_pending_commits() const { return pending_commits_; }
   [[nodiscard]] Speculations& get_speculations() { return speculations_; }
   [[nodiscard]] const Speculations& get_speculations() const { return speculations_; }
   [[nodiscard]] bool has_speculations() const { return !speculations_.is_empty(); }
@@ -110,6 +112,9 @@ class CommitPipeline final : private VoteRound::Observer {
   PageCache& cache_;
   Host& host_;
   UndecidedPages undecided_;
+  PendingCommits pending_commits_;
+  // UndecidedPages::get_removal_count at the last update of pending_commits_.
+  std::uint64_t pending_removal_count_ = 0;
   Speculations speculations_;
   VoteRound votes_;
   LogAppender appender_;

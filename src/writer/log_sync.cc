@@ -41,7 +41,6 @@ void LogSync::handle_membership_change() {
 }
 
 void LogSync::tick() {
-  std::ranges::for_each(waiters_, &WaitList::notify_all);
   if (!context_.is_heartbeat_tick()) return;
   prober_.start_round();
   lacks_segment_links_ = has_unlinked_segment();
@@ -120,11 +119,6 @@ void LogSync::complete_rounds() {
   if (completed_round_ == initial_round) return;
   lag_ = context_.get_time() - completed_start_time_;
   on_completion_();
-  const std::uint64_t round_count =
-      std::min<std::uint64_t>(completed_round_ - initial_round, waiters_.size());
-  for (std::uint64_t offset = 0; offset < round_count; ++offset) {
-    get_waiters(completed_round_ - offset).notify_all();
-  }
 }
 
 }  // namespace quorate

@@ -5,7 +5,6 @@
 #include "protocol/log_prober.h"
 #include "writer/batch_timer.h"
 #include "writer/log_applier.h"
-#include "writer/wait_list.h"
 
 namespace quorate {
 
@@ -25,10 +24,7 @@ class LogSync {
     return prober_.get_previous_process_time();
   }
   [[nodiscard]] bool is_complete(std::uint64_t round) const { return completed_round_ >= round; }
-  // Notified when round completes, and at each tick.
-  [[nodiscard]] WaitList& get_waiters(std::uint64_t round) {
-    return waiters_.at(round % waiters_.size());
-  }
+  [[nodiscard]] std::uint64_t get_completed_round() const { return completed_round_; }
 
   // Returns when the last completed round started, which bounds the writer's staleness.
   [[nodiscard]] MonotonicTime get_completed_start_time() const { return completed_start_time_; }
@@ -70,8 +66,6 @@ class LogSync {
   std::uint64_t completed_round_ = 0;
   MonotonicTime completed_start_time_;
   Duration lag_{};
-  // More lists than rounds overlap, so that a completion wakes only its own fibers.
-  std::array<WaitList, 32> waiters_;
 };
 
 }  // namespace quorate

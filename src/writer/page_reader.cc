@@ -4,41 +4,64 @@
 
 namespace quorate {
 
-OpenSnapshot PageReader::open_snapshot() {
+OpenSnapshot PageReader::open_snapshot(bool includes_pending_commits) {
   monitor_.check_held();
   return {.state = snapshots_.register_state(host_.get_read_state()),
           .undecided_change_count = pipeline_.get_undecided().get_change_count(),
-          .start_time = loop_.get_time()};
+          .start_time = loop_.get_time(),
+          .pending_commits = includes_pending_commits ? pipeline_.get_pending_commits().get_list()
+                                                      : PendingCommitList()};
 }
 
 void PageReader::publish_state() {
   monitor_.check_held();
+  if (!monitor_.is_shared()) return;
   const std::shared_ptr<RegisteredState>& state = snapshots_.register_state(host_.get_read_state());
-  state->undecided_change_count.store(pipeline_.get_undecided().get_change_count(),
-                                      std::memory_order_release);
-  if (state == published_state_) return;
+  const std::uint64_t change_count = pipeline_.get_undecided().get_change_count();
+  const PendingCommits& pending = pipeline_.get_pending_commits();
+  if (state.get() == last_published_state_ && change_count == last_published_change_count_) return;
+  last_published_change_count_ = change_count;
+  // The previous values are destroyed outside the mutex.
+  std::shared_ptr<const ReadState> previous_state;
+  PendingCommitList previous_list;
   const MutexLock lock(publication_mutex_);
-  published_state_ = state;
+  published_.undecided_change_count = change_count;
+  if (pending.get_commits().data() != published_.pending_commits.commits.data()) {
+    previous_list = std::exchange(published_.pending_commits, pending.get_list());
+  }
+  published_.pending_commits.commits = pending.get_commits();
+  if (std::exchange(last_published_state_, state.get()) == state.get()) return;
+  previous_state = std::exchange(published_.state, state);
+  published_deadline_ = state->availability_deadline;
   published_log_index_ = state->snapshot[slot_];
 }
 
 void PageReader::tick() {
   snapshots_.tick();
   // After a pause of the process, the published snapshot would count as that of a long transaction.
-  if (monitor_.is_shared()) publish_state();
+  publish_state();
 }
 
-std::optional<OpenSnapshot> PageReader::try_open_published_snapshot() const {
-  const MonotonicTime now = loop_.get_time();
-  std::shared_ptr<const RegisteredState> state;
-  {
+bool PageReader::is_available() const {
+  if (reads_published_state()) return loop_.get_time() <= published_deadline_.load();
+  const MonitorScope lock = acquire_lock();
+  return loop_.get_time() <= host_.get_read_state().availability_deadline;
+}
+
+std::optional<OpenSnapshot> PageReader::try_open_snapshot(bool includes_pending_commits) {
+  OpenSnapshot snapshot;
+  if (reads_published_state()) {
+    snapshot.start_time = loop_.get_time();
     const MutexLock lock(publication_mutex_);
-    state = published_state_;
+    snapshot.state = published_.state;
+    snapshot.undecided_change_count = published_.undecided_change_count;
+    if (includes_pending_commits) snapshot.pending_commits = published_.pending_commits;
+  } else {
+    const MonitorScope lock = acquire_lock();
+    snapshot = open_snapshot(includes_pending_commits);
   }
-  if (now > state->availability_deadline) return std::nullopt;
-  const std::uint64_t change_count = state->undecided_change_count;
-  return OpenSnapshot{
-      .state = std::move(state), .undecided_change_count = change_count, .start_time = now};
+  if (snapshot.start_time > snapshot.state->availability_deadline) return std::nullopt;
+  return snapshot;
 }
 
 bool PageReader::has_changed_since(const OpenSnapshot& snapshot) const {
@@ -55,6 +78,15 @@ std::optional<PageVersion> PageReader::find_newest_version(PageId page) const {
     return write->page->base_version + 1;
   }
   return entry->has_version ? std::optional(entry->newest.version) : std::nullopt;
+}
+
+std::optional<PageVersion> PageReader::find_version_at(PageId page,
+                                                       const Snapshot& snapshot) const {
+  return visit_page(page, [&](const PageEntry& entry) -> std::optional<PageVersion> {
+    if (entry.newest.image && snapshot.includes(entry.newest.origin)) return entry.newest.version;
+    const std::optional<CommittedPage> old = find_old_version(page, snapshot);
+    return old ? std::optional(old->version) : std::nullopt;
+  });
 }
 
 std::optional<Slot> PageReader::find_last_writer(PageId page) const {

@@ -14,6 +14,8 @@ struct OpenSnapshot {
   // Attempts with a higher UndecidedAccess::change_count were submitted later.
   std::uint64_t undecided_change_count = 0;
   MonotonicTime start_time;
+  // Empty unless they were requested.
+  PendingCommitList pending_commits;
 };
 
 // The writer as transactions read it: snapshots, and the page versions in the cache, in undecided
@@ -47,9 +49,13 @@ class PageReader {
   [[nodiscard]] Monitor& get_monitor() const { return monitor_; }
   [[nodiscard]] Slot get_slot() const { return slot_; }
 
-  // Like open_snapshot, but as of the last publish_state. Returns nothing unless the writer is
-  // available.
-  [[nodiscard]] std::optional<OpenSnapshot> try_open_published_snapshot() const;
+  // Like open_snapshot, but for a caller without the lock as of the last publish_state. Returns
+  // nothing unless is_available.
+  [[nodiscard]] std::optional<OpenSnapshot> try_open_snapshot(
+      bool includes_pending_commits = false);
+
+  // Like Writer::is_available, but for a caller without the lock as of the last publish_state.
+  [[nodiscard]] bool is_available() const;
 
   // Returns whether every snapshot that is opened from now on includes the committed attempt.
   [[nodiscard]] bool is_published(const Attempt& attempt) const {
@@ -68,11 +74,21 @@ class PageReader {
     return cache_.get_old_versions().copy_at(page, snapshot);
   }
 
+  // Returns the version of page at snapshot, if it is cached.
+  [[nodiscard]] std::optional<PageVersion> find_version_at(PageId page,
+                                                           const Snapshot& snapshot) const;
+
   // Returns the newest version of page, committed or undecided, if it is known.
   [[nodiscard]] std::optional<PageVersion> find_newest_version(PageId page) const;
 
   // Starts loading pages from storage, or from the page cache into the processor's.
   void prefetch_pages(std::span<const PageId> pages);
+
+  // See SchemaTracker::has_changed_since. Takes the writer's lock.
+  [[nodiscard]] bool has_tree_changed_since(TreeId tree, std::uint64_t schema_version) const {
+    const MonitorScope lock = acquire_lock();
+    return pipeline_.get_schema().has_changed_since(tree, schema_version);
+  }
 
   // Returns whether an attempt has aborted or a speculation has ended since state.
   [[nodiscard]] bool has_lost_versions_since(const ReadState& state) const {
@@ -88,9 +104,9 @@ class PageReader {
 
   // --- Require the writer's lock ---
 
-  [[nodiscard]] OpenSnapshot open_snapshot();
+  [[nodiscard]] OpenSnapshot open_snapshot(bool includes_pending_commits = false);
 
-  // Call before a shared lock is released.
+  // Call before a shared lock is released, and before anything else implies the new state.
   void publish_state();
   void tick();
 
@@ -126,6 +142,10 @@ class PageReader {
   std::shared_ptr<PageFetch> fetch_page(PageId page, const Snapshot& snapshot);
 
  private:
+  [[nodiscard]] bool reads_published_state() const {
+    return monitor_.is_shared() && !monitor_.is_held();
+  }
+
   [[nodiscard]] PageCache& get_cache() const {
     monitor_.check_held();
     return cache_;
@@ -140,11 +160,15 @@ class PageReader {
   PageFetcher& fetcher_;
   const Host& host_;
 
-  std::atomic<LogIndex> published_log_index_ = 0;
-  // Changing this requires the writer's lock and the mutex. Reading it requires either.
-  std::shared_ptr<RegisteredState> published_state_ = std::make_shared<RegisteredState>();
-  // Every execution locks it, so it has a cache line of its own.
+  // Copies from published_, whose cache line other threads write.
+  alignas(64) const ReadState* last_published_state_ = nullptr;
+  std::uint64_t last_published_change_count_ = 0;
+  alignas(64) std::atomic<LogIndex> published_log_index_ = 0;
+  std::atomic<MonotonicTime> published_deadline_ = MonotonicTime::min();
+  // Every execution locks it, so it shares a cache line only with what it guards.
   alignas(64) mutable Mutex publication_mutex_;
+  OpenSnapshot published_ ABSL_GUARDED_BY(publication_mutex_){
+      .state = std::make_shared<ReadState>()};
 };
 
 }  // namespace quorate

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <deque>
 #include <memory>
 #include <optional>
@@ -30,10 +29,9 @@ struct ReadState {
   bool operator==(const ReadState&) const = default;
 };
 
-struct RegisteredState : ReadState {
+// The alignment separates it from its reference count, which every execution changes.
+struct alignas(64) RegisteredState : ReadState {
   MonotonicTime registration_time;
-  // The last UndecidedPages::get_change_count that was published together with this state.
-  alignas(64) std::atomic<std::uint64_t> undecided_change_count = 0;
 };
 
 // The snapshots that this writer's transactions are reading. Each includes the earlier ones.

@@ -136,6 +136,7 @@ void Writer::tick() {
   if (context_.is_heartbeat_tick() && !context_.is_member()) {
     context_.send_status({.info = context_.get_info()});
   }
+  sync_points_.tick();
   sync_.tick();
   // A writer that cannot hear a quorum lets its epoch be closed, which releases its votes.
   if (sync_.has_quorum()) {
@@ -210,7 +211,7 @@ void Writer::handle_sync_completion() {
     applier_.require_history();
     pipeline_.start_epoch(marker_, sync_.get_previous_process_time());
   }
-  observer_.handle_sync_completion();
+  sync_points_.handle_sync_completion();
   progress_waiters_.notify_all();
 }
 

@@ -7,6 +7,7 @@
 #include "writer/commit_watcher.h"
 #include "writer/log_sync.h"
 #include "writer/page_reader.h"
+#include "writer/sync_points.h"
 
 namespace quorate {
 
@@ -25,8 +26,7 @@ class Writer final : private MessageReceiver,
     virtual ~Observer() = default;
     // Entries were applied or attempts aborted.
     virtual void handle_page_changes() = 0;
-    // A sync_logs round has completed.
-    virtual void handle_sync_completion() = 0;
+
     virtual void handle(NodeId sender, const TurnNotice& notice) = 0;
     virtual void handle(NodeId sender, MemberStatus status) = 0;
     // From another writer, without snapshots: it has a long transaction that may write.
@@ -41,6 +41,10 @@ class Writer final : private MessageReceiver,
 
   // Holds the writer's lock until the result is destroyed, except while the fiber is suspended.
   [[nodiscard]] MonitorScope acquire_lock() const { return MonitorScope(&monitor_); }
+  // Like acquire_lock, but unless is_required, a lock that threads share stays as it is.
+  [[nodiscard]] MonitorScope acquire_lock_if(bool is_required) const {
+    return MonitorScope(is_required || !monitor_.is_shared() ? &monitor_ : Monitor::find_held());
+  }
   [[nodiscard]] Monitor& get_monitor() const { return monitor_; }
 
   [[nodiscard]] NodeContext& get_context() { return context_; }
@@ -79,6 +83,7 @@ class Writer final : private MessageReceiver,
 
   // These need no lock.
   [[nodiscard]] PageReader& get_reader() const { return reader_; }
+  [[nodiscard]] SyncPoints& get_sync_points() { return sync_points_; }
   [[nodiscard]] std::uint64_t get_next_sync_round() const { return sync_.get_next_round(); }
 
   // Returns whether every log is closed or has an applied entry that depends on entry, and
@@ -153,6 +158,7 @@ class Writer final : private MessageReceiver,
   CommitPipeline pipeline_;
   PageFetcher page_fetcher_;
   mutable PageReader reader_;
+  SyncPoints sync_points_{sync_, reader_};
   EpochElection election_;
   WaitList progress_waiters_;
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <deque>
 #include <latch>
+#include <thread>
 
 #include "platform/loop_thread.h"
 #include "runtime/fiber.h"
@@ -86,6 +87,45 @@ TEST(MonitorTest, FibersOfSeveralThreadsExcludeEachOtherAndTheLoop) {
   std::ranges::for_each(threads, &LoopThread::stop);
   home_thread.stop();
   EXPECT_EQ(counter, 2 * kThreadCount * kFibersPerThread * kRoundCount);
+}
+
+TEST(MonitorTest, DispatchedTaskIsLeftToTheHolder) {
+  Monitor monitor({.is_shared = true});
+  std::optional<std::thread::id> executing_thread;
+  {
+    const MonitorScope lock(&monitor);
+    std::jthread([&] {
+      monitor.dispatch_task([&] { executing_thread = std::this_thread::get_id(); });
+    }).join();
+    EXPECT_FALSE(executing_thread);
+  }
+  EXPECT_EQ(executing_thread, std::this_thread::get_id());
+}
+
+// A task that nobody runs would block its thread, because only the other threads release the
+// monitor again.
+TEST(MonitorTest, DispatchedTasksExcludeEachOtherAndAllRun) {
+  constexpr int kThreadCount = 3;
+  constexpr int kTasksPerThread = 2000;
+  Monitor monitor({.is_shared = true});
+  int counter = 0;
+  std::vector<std::jthread> threads;
+  std::vector<std::atomic<int>> finished_counts(kThreadCount);
+  for (std::atomic<int>& finished_count : finished_counts) {
+    threads.emplace_back([&] {
+      for (int count = 0; count < kTasksPerThread; ++count) {
+        monitor.dispatch_task([&] {
+          EXPECT_TRUE(monitor.is_held());
+          ++counter;
+          ++finished_count;
+          finished_count.notify_one();
+        });
+        finished_count.wait(count);
+      }
+    });
+  }
+  threads.clear();
+  EXPECT_EQ(counter, kThreadCount * kTasksPerThread);
 }
 
 }  // namespace

@@ -31,7 +31,10 @@ class ContentionScheduler {
    public:
     Ticket(const Ticket&) = delete;
     Ticket& operator=(const Ticket&) = delete;
-    ~Ticket() { scheduler_.remove(*this); }
+    ~Ticket() {
+      const MonitorScope lock = scheduler_.writer_.acquire_lock();
+      scheduler_.remove(*this);
+    }
 
     [[nodiscard]] bool is_waiting() const { return state_ == State::kWaiting; }
     // Notified when the turn has come or the wait has timed out.

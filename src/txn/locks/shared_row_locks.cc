@@ -27,10 +27,8 @@ Result<std::vector<SharedRowLock>> select_named_rows(Writer& writer, ClientFiber
                                                      std::vector<SharedRowLock> locks) {
   std::vector<SharedRowLock> selected_locks;
   if (locks.empty()) return selected_locks;
-  const MonitorScope scope = writer.acquire_lock();
   TRY(fiber.synchronize());
-  TRY(fiber.wait_until_available());
-  ReadView view(writer, fiber, Visibility::kCommitted);
+  ReadView view(writer.get_reader(), fiber, Visibility::kCommitted, TRY(fiber.open_snapshot()));
   for (SharedRowLock& lock : locks) {
     fiber.yield_if_due();
     if (TRY(has_lock_request(view, make_row_lock_name(lock.relation_id, lock.key),

@@ -11,7 +11,7 @@ namespace quorate {
 // any interactive transaction may grow that large. So a writer merges underfull leaves while it has
 // none, or failing that, only short and small ones. Safety depends on none of this.
 //
-// Requires the writer's lock, except in postpone_merges.
+// The functions that return a Token are thread-safe. The others require the writer's lock.
 class MergeScheduler {
  public:
   // Lasts as long as its transaction. Any thread may destroy it.
@@ -46,14 +46,17 @@ class MergeScheduler {
     Token token;
   };
 
-  void remove_ended_groups();
+  void remove_ended_groups() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Returns when the oldest open transaction began, or nothing if none is open.
+  std::optional<MonotonicTime> find_oldest_start_time();
 
   Writer& writer_;
+  Mutex mutex_;
   // Oldest first.
-  std::deque<Group> groups_;
+  std::deque<Group> groups_ ABSL_GUARDED_BY(mutex_);
   Token large_token_ = std::make_shared<char>();
   MonotonicTime remote_postponement_end_ = MonotonicTime::min();
-  bool has_exclusive_merge_ = false;
+  std::atomic<bool> has_exclusive_merge_ = false;
 };
 
 }  // namespace quorate

@@ -69,9 +69,6 @@ PageTransaction::PageTransaction(TransactionServices& services, ClientFiber& fib
       spiller_(writer_, fiber, view_, buffer_, services.spills),
       freshness_(services, fiber, view_, options.requires_current_data && !options.is_strong),
       guards_(services, fiber) {
-  if (visibility == Visibility::kCommitted && options.includes_pending_commits) {
-    view_.include_commits(services.pending_commits);
-  }
   fiber.start_time_slice();
 }
 
@@ -119,7 +116,6 @@ Result<void> PageTransaction::begin_read(TreeId tree, ReadMode mode,
 }
 
 Result<void> PageTransaction::confirm_leaves() {
-  const MonitorScope lock = writer_.acquire_lock();
   if (!TRY(freshness_.confirm_leaves()) && observer_ == nullptr) return view_.request_restart();
   buffer_.forget_committed_shortcuts();
   return {};
@@ -498,21 +494,27 @@ void PageTransaction::report_missing_separator(const Separator& separator) {
   buffer_.add_shortcut(separator);
   // An undecided leaf can lead to spilled pages, which are committed but not part of the tree.
   if (!view_.get_predecessors().empty()) return;
-  const MonitorScope lock = writer_.acquire_lock();
-  maintenance_.report_missing_separator(separator);
+  writer_.get_monitor().dispatch_task([&maintenance = maintenance_, separator] {
+    maintenance.report_missing_separator(separator);
+  });
 }
 
 void PageTransaction::report_empty_leaf(TreeId tree, PageId leaf, std::string_view key) {
   if (spiller_.is_private(tree)) return;
-  const MonitorScope lock = writer_.acquire_lock();
-  maintenance_.count_empty_leaf_scan(leaf, {tree, std::string(key)});
+  writer_.get_monitor().dispatch_task(
+      [&maintenance = maintenance_, leaf, tree_key = TreeKey{tree, std::string(key)}]() mutable {
+        maintenance.count_empty_leaf_scan(leaf, std::move(tree_key));
+      });
 }
 
 // The root of a private tree may be spilled, so a merge could reach its pages.
 void PageTransaction::report_underfull_leaf(TreeId tree, PageId leaf, std::string_view key) {
   if (spiller_.is_private(tree)) return;
-  const MonitorScope lock = writer_.acquire_lock();
-  maintenance_.add_underfull_leaf(leaf, {tree, std::string(key)}, writer_.get_context().get_time());
+  writer_.get_monitor().dispatch_task([&maintenance = maintenance_, leaf,
+                                       tree_key = TreeKey{tree, std::string(key)},
+                                       now = writer_.get_context().get_time()]() mutable {
+    maintenance.add_underfull_leaf(leaf, std::move(tree_key), now);
+  });
 }
 
 // --- Preparing the attempt ---
@@ -536,8 +538,7 @@ Result<PreparedAttempt> PageTransaction::prepare_attempt() {
     std::ranges::copy_if(
         view_.get_leaf_reads(), std::back_inserter(write_set.speculative_reads),
         [&](const PageRead& read) { return buffer_.find_access(read.page) == nullptr; });
-    // A speculation that has ended meanwhile has not checked these reads.
-    if (view_.has_lost_versions()) prepared.abort_cause = AbortCause::kPredecessorAborted;
+    prepared.required_removal_count = view_.get_start_state().removal_count;
   }
   if (spiller_.has_lost_pages()) prepared.abort_cause = AbortCause::kWriterRecovered;
   buffer_.move_into(write_set);

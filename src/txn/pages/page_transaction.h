@@ -31,6 +31,8 @@ struct PreparedAttempt {
   absl::InlinedVector<PageId, 2> confirming_pages;
   // Null unless the attempt may be rebased.
   std::unique_ptr<Rebaser> rebaser;
+  // If it may have built on a speculation: ReadState::removal_count at its start.
+  std::optional<std::uint64_t> required_removal_count;
 };
 
 // One execution of a transaction: B-link tree operations over a read view and a write buffer.
@@ -48,9 +50,10 @@ class PageTransaction final : public Transaction, private PageSource {
   // synchronized since the transaction arrived.
   PageTransaction(TransactionServices& services, ClientFiber& fiber,
                   const TransactionOptions& options, Visibility visibility)
-      : PageTransaction(services, fiber, options, visibility,
-                        services.writer.get_reader().open_snapshot()) {}
-  // Needs no lock, unless the transaction includes pending commits.
+      : PageTransaction(
+            services, fiber, options, visibility,
+            services.writer.get_reader().open_snapshot(options.includes_pending_commits)) {}
+  // Needs no lock. The transaction includes the pending commits of start.
   PageTransaction(TransactionServices& services, ClientFiber& fiber,
                   const TransactionOptions& options, Visibility visibility, OpenSnapshot start);
   PageTransaction(const PageTransaction&) = delete;
@@ -226,12 +229,8 @@ class PageTransaction final : public Transaction, private PageSource {
   // Returns whether the execution outlasted a time slice or spilled pages.
   [[nodiscard]] bool is_long() const { return has_yielded_ || spiller_.has_spilled(); }
 
-  [[nodiscard]] bool can_prepare_without_lock() const {
-    return !is_long() && !view_.is_speculative();
-  }
-
-  // Ends the execution. Unless can_prepare_without_lock, the writer's lock must be held from this
-  // call until the result is submitted. Fails with kProgramLimitExceeded or kUnavailable.
+  // Ends the execution. If is_long, the writer's lock must be held from this call until the result
+  // is submitted. Fails with kProgramLimitExceeded or kUnavailable.
   Result<PreparedAttempt> prepare_attempt();
 
  private:

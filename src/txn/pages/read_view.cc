@@ -29,15 +29,26 @@ ReadView::ReadView(PageReader& reader, ClientFiber& fiber, Visibility visibility
       fiber_(fiber),
       start_(std::move(start)),
       visibility_(visibility),
-      may_speculate_(visibility != Visibility::kCommitted && start_.state->has_speculations) {}
+      may_speculate_(visibility != Visibility::kCommitted && start_.state->has_speculations) {
+  PendingCommitList pending_commits = std::exchange(start_.pending_commits, {});
+  if (visibility == Visibility::kCommitted) {
+    included_commits_ = {reader, std::move(pending_commits), *start_.state};
+  }
+}
+
+ReadView::ReadView(const ReadView& earlier_view, const SyncPoint& point)
+    : ReadView(earlier_view.reader_, earlier_view.fiber_, Visibility::kCommitted,
+               {.state = point.state}) {
+  include_commits_of(earlier_view);
+}
 
 void ReadView::move_to(SyncPointRef point) {
   CHECK(predecessors_.empty() && !has_fixed_snapshot_);
   sync_point_ = std::move(point);
-  snapshot_ = sync_point_->snapshot.get();
+  snapshot_ = &sync_point_->get_snapshot();
   visibility_ = Visibility::kCommitted;
   may_speculate_ = false;
-  included_commits_.remove_applied(*snapshot_);
+
   shortcuts_.clear();
   old_pages_.clear();
 }

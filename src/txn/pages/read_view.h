@@ -4,9 +4,9 @@
 
 #include "btree/page_source.h"
 #include "txn/client_fiber.h"
-#include "txn/rows/pending_commits.h"
+#include "txn/rows/included_commits.h"
 #include "txn/shortcut_set.h"
-#include "txn/sync_points.h"
+#include "writer/sync_points.h"
 
 namespace quorate {
 
@@ -62,17 +62,15 @@ class ReadView final : public TreeReader {
   ReadView(Writer& writer, ClientFiber& fiber, Visibility visibility)
       : ReadView(writer.get_reader(), fiber, visibility, writer.get_reader().open_snapshot()) {}
 
+  // With Visibility::kCommitted, the view includes the pending commits of start.
   ReadView(PageReader& reader, ClientFiber& fiber, Visibility visibility, OpenSnapshot start);
 
-  // Requires Visibility::kCommitted, and no read or suspension since construction.
-  void include_commits(const PendingCommits& pending) { included_commits_ = {reader_, pending}; }
+  // Has the snapshot of point, whose round is complete, and the commits that earlier_view includes.
+  ReadView(const ReadView& earlier_view, const SyncPoint& point);
 
+  // Requires Visibility::kCommitted, no read since construction, and a snapshot that includes that
+  // of other.
   void include_commits_of(const ReadView& other) { included_commits_ = other.included_commits_; }
-  // The same for a view that keeps its snapshot, which includes that of other.
-  void succeed_view(const ReadView& other) {
-    include_commits_of(other);
-    included_commits_.remove_applied(*snapshot_);
-  }
 
   // Continues at the snapshot of point, whose round is complete. Requires no predecessors.
   void move_to(SyncPointRef point);

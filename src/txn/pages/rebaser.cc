@@ -2,7 +2,6 @@
 
 #include "base/probe.h"
 #include "btree/search.h"
-#include "txn/rows/pending_commits.h"
 
 namespace quorate {
 namespace {

@@ -12,7 +12,6 @@ constexpr std::size_t kMaxValidatedLeafCount = 8;
 
 void PlainReads::add_statement(std::shared_ptr<PageTransaction> pages, std::uint64_t fingerprint,
                                bool has_own_commits) {
-  const MonitorScope lock = services_.writer.acquire_lock();
   SyncPointRef point = services_.sync_points.request_point();
   // An open cursor prevents remove_statements. A later point is a stricter check.
   if (statements_.size() > 2 * services_.limits.max_unconfirmed_statement_count &&
@@ -44,22 +43,20 @@ Result<bool> PlainReads::is_stale(std::size_t index, std::uint64_t first_number)
   Writer& writer = services_.writer;
   TRY(fiber_.wait_for_round(statement.point->round));
   // A snapshot includes every commit that its own writer has acknowledged.
-  Snapshot required_commits = *statement.point->snapshot;
+  Snapshot required_commits = statement.point->get_snapshot();
   if (statement.has_own_commits && !pages.has_writer_recovered()) {
     required_commits[writer.get_slot()] = 0;
   }
   if (pages.get_view().get_snapshot().includes(required_commits)) return false;
 
-  ReadView later_view(writer, fiber_, Visibility::kCommitted);
-  later_view.include_commits_of(pages.get_view());
-  later_view.move_to(statement.point);
-  const SchemaTracker& schema = writer.get_pipeline().get_schema();
+  ReadView later_view(pages.get_view(), *statement.point);
   for (const KeyRead& read : reads) {
     if (!read.is_plain) continue;
     TRY(pages.check_for_interrupt());
     // The leaves of a dropped tree do not show later writes, and may have been freed.
-    const bool is_tree_changed = statement.point->schema_version != pages.get_schema_version() &&
-                                 schema.has_changed_since(read.tree, pages.get_schema_version());
+    const bool is_tree_changed =
+        statement.point->get_schema_version() != pages.get_schema_version() &&
+        writer.get_reader().has_tree_changed_since(read.tree, pages.get_schema_version());
     if (is_tree_changed || (!read.has_same_leaves(later_view) &&
                             TRY(read.find_changed_key(pages.get_view(), later_view, pages)))) {
       PROBE("txn.stale_plain_read");
@@ -72,7 +69,6 @@ Result<bool> PlainReads::is_stale(std::size_t index, std::uint64_t first_number)
 
 Result<bool> PlainReads::has_stale_read(std::uint64_t first_number) {
   if (statements_.empty() || has_removed_stale_statement_) return has_removed_stale_statement_;
-  const MonitorScope lock = services_.writer.acquire_lock();
   for (std::size_t index = 0; index < statements_.size(); ++index) {
     if (TRY(is_stale(index, first_number))) return true;
   }
@@ -81,9 +77,9 @@ Result<bool> PlainReads::has_stale_read(std::uint64_t first_number) {
 
 Result<bool> PlainReads::remove_statements(Wait wait) {
   if (statements_.empty()) return has_removed_stale_statement_;
-  const MonitorScope lock = services_.writer.acquire_lock();
   // Every stale statement is recorded, so that one retry suffices.
-  while (!statements_.empty() && (wait == Wait::kYes || statements_.front().point->snapshot)) {
+  while (!statements_.empty() && (wait == Wait::kYes || services_.sync_points.is_complete(
+                                                            statements_.front().point->round))) {
     has_removed_stale_statement_ |= TRY(is_stale(0, 0));
     statements_.erase(statements_.begin());
   }

@@ -52,7 +52,6 @@ class PlainReads {
   // Returns the logged reads from first_number on that precede the statement after index.
   std::span<const KeyRead> get_reads(std::size_t index, std::uint64_t first_number);
   Result<bool> try_validate_from(std::uint64_t first_number, PageTransaction& target);
-  // Requires the writer's lock.
   Result<bool> is_stale(std::size_t index, std::uint64_t first_number);
 
   TransactionServices& services_;

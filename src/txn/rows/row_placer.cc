@@ -212,10 +212,10 @@ bool RowPlacer::has_unchecked_leaf(ReadView& new_view) const {
 }
 
 Result<void> RowPlacer::check_schema(TreeId tree) {
-  if (has_same_schema_) return {};
-  const MonitorScope lock = writer_.acquire_lock();
-  const SchemaTracker& schema = writer_.get_pipeline().get_schema();
-  if (!schema.has_changed_since(tree, transaction_.get_schema_version())) return {};
+  if (has_same_schema_ ||
+      !writer_.get_reader().has_tree_changed_since(tree, transaction_.get_schema_version())) {
+    return {};
+  }
   return record_conflict(AbortCause::kSchemaChanged);
 }
 

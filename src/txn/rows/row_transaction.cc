@@ -21,22 +21,23 @@ bool uses_key_checks(const TransactionOptions& options) {
 }  // namespace
 
 RowTransaction::RowTransaction(TransactionServices& services, ClientFiber& fiber,
-                               const TransactionOptions& options)
+                               const TransactionOptions& options, OpenSnapshot start)
     : services_(services),
       fiber_(fiber),
       options_(options),
       reads_(services.limits.max_logged_read_count, [this] { return confirm_and_drop_reads(); }),
       is_buffering_(uses_key_checks(options)) {
   if (options.requires_current_data) merge_registration_ = services.merges.register_transaction();
-  take_snapshot(options.is_strong);
+  set_snapshot(std::move(start), options.is_strong);
 }
 
 // --- Statements ---
 
-void RowTransaction::take_snapshot(bool is_strong) {
+void RowTransaction::set_snapshot(OpenSnapshot start, bool is_strong) {
   TransactionOptions options = options_;
   options.is_strong = is_strong;
-  pages_ = std::make_shared<PageTransaction>(services_, fiber_, options, Visibility::kCommitted);
+  pages_ = std::make_shared<PageTransaction>(services_, fiber_, options, Visibility::kCommitted,
+                                             std::move(start));
   pages_->make_interactive(reads_);
   // Under READ COMMITTED, the first statement replaces this snapshot after a round of its own.
   if (!options_.is_read_committed) pages_->get_freshness().request_sync_point();
@@ -44,13 +45,12 @@ void RowTransaction::take_snapshot(bool is_strong) {
 }
 
 Result<void> RowTransaction::renew_snapshot() {
-  const MonitorScope lock = services_.writer.acquire_lock();
   TRY(fiber_.synchronize());
-  TRY(fiber_.wait_until_available());
+  OpenSnapshot start = TRY(fiber_.open_snapshot(options_.includes_pending_commits));
   PROBE("txn.renewed_snapshot");
   reads_.drop_reads();
   statement_count_ = 0;
-  take_snapshot(/*is_strong=*/true);
+  set_snapshot(std::move(start), /*is_strong=*/true);
   for (std::size_t count = 0; !is_buffering_ && count < savepoints_.size(); ++count) {
     pages_->create_savepoint();
   }
@@ -124,13 +124,12 @@ Result<void> RowTransaction::commit_shared_lock_markers() {
 Result<void> RowTransaction::confirm_late_marker() {
   if (!std::exchange(has_unconfirmed_late_marker_, false)) return {};
   PROBE("txn.late_marker");
-  const MonitorScope lock = services_.writer.acquire_lock();
   const SyncPointRef point = services_.sync_points.request_point();
   TRY(fiber_.wait_for_round(point->round));
   TRY(compare_reads(0, point, ReadMode::kSnapshot));
   // The log then lacks some of the reads.
   is_stale_ |= !is_buffering_ && (!is_logging() || reads_.get_next_number() > get_reads().size()) &&
-               !pages_->get_view().get_snapshot().includes(*point->snapshot);
+               !pages_->get_view().get_snapshot().includes(point->get_snapshot());
   if (!is_stale_) return {};
   return make_conflict_error("a concurrent change of a row that this transaction has used");
 }
@@ -147,7 +146,6 @@ Result<void> RowTransaction::publish_rollback(bool is_ending) {
 }
 
 Result<void> RowTransaction::confirm_statement() {
-  const MonitorScope lock = services_.writer.acquire_lock();
   TRY(commit_shared_lock_markers());
   TRY(confirm_late_marker());
   // The caller of an untracked scan accounts for missed writes only if it commits.
@@ -257,13 +255,11 @@ Result<void> RowTransaction::confirm_reads(std::uint64_t first_number, ReadMode 
   is_stale_ = is_stale_ || TRY(plain_reads_.has_stale_read(first_number));
   FreshnessCheck& freshness = pages_->get_freshness();
   if (!freshness.is_unconfirmed()) return {};
-  const MonitorScope lock = services_.writer.acquire_lock();
   return compare_reads(first_number, TRY(freshness.wait_for_sync_point()), min_mode);
 }
 
 Result<void> RowTransaction::confirm_skipping_reads() {
   if (!statement_point_) return {};
-  const MonitorScope lock = services_.writer.acquire_lock();
   TRY(fiber_.wait_for_round(statement_point_->round));
   TRY(compare_reads(first_read_of_statement_, statement_point_, ReadMode::kSkipping,
                     ReadMode::kSkipping));
@@ -274,10 +270,7 @@ Result<void> RowTransaction::confirm_skipping_reads() {
 Result<void> RowTransaction::compare_reads(std::uint64_t first_number, const SyncPointRef& point,
                                            ReadMode min_mode, ReadMode max_mode) {
   ReadView& view = pages_->get_view();
-  ReadView later_view(services_.writer, fiber_, Visibility::kCommitted);
-  later_view.include_commits_of(view);
-  later_view.move_to(point);
-  const SchemaTracker& schema = services_.writer.get_pipeline().get_schema();
+  ReadView later_view(view, *point);
   const std::span<const KeyRead> reads = reads_.get_reads_from(first_number);
   const TreeKeySet untracked_keys = list_untracked_keys(reads);
   for (const KeyRead& read : reads) {
@@ -287,8 +280,9 @@ Result<void> RowTransaction::compare_reads(std::uint64_t first_number, const Syn
     if (pages_->has_allocated(read.tree)) continue;
     TRY(check_for_interrupt());
     // The leaves of a dropped tree do not show later writes, and may have been freed.
-    is_stale_ |= point->schema_version != get_schema_version() &&
-                 schema.has_changed_since(read.tree, get_schema_version());
+    is_stale_ |=
+        point->get_schema_version() != get_schema_version() &&
+        services_.writer.get_reader().has_tree_changed_since(read.tree, get_schema_version());
     if (is_stale_ || read.has_same_leaves(later_view)) continue;
     is_stale_ = read.mode == ReadMode::kSkipping
                     ? TRY(read.find_missed_key(view, later_view, *this, untracked_keys)).has_value()
@@ -331,7 +325,6 @@ void RowTransaction::request_statement_point(const KeyRead& read) {
     }
   }
   if (read.mode != ReadMode::kSkipping || !follows_lock_ || statement_point_) return;
-  const MonitorScope lock = services_.writer.acquire_lock();
   statement_point_ = services_.sync_points.request_point();
 }
 

@@ -35,9 +35,9 @@ class RowTransaction final : public Transaction {
     virtual Result<void> handle_lookup(RowTransaction& rows, TreeId tree, std::string_view key) = 0;
   };
 
-  // Requires an available writer. options is as for PageTransaction.
+  // options and start are as for PageTransaction.
   RowTransaction(TransactionServices& services, ClientFiber& fiber,
-                 const TransactionOptions& options);
+                 const TransactionOptions& options, OpenSnapshot start);
 
   Result<void> begin_statement(StatementKind kind) override;
   Result<void> begin_query(const QueryOptions& query) override;
@@ -205,7 +205,7 @@ class RowTransaction final : public Transaction {
   // Sets KeyRead::follows_leaf_change for the logged write or lock of one key.
   Result<void> compare_with_first_snapshot(KeyRead& read);
   void record_changed_leaf();
-  void take_snapshot(bool is_strong);
+  void set_snapshot(OpenSnapshot start, bool is_strong);
   Result<void> renew_snapshot();
   Result<void> finish_statement();
   // Sets the markers at once, for a result on which the client can act without a commit.

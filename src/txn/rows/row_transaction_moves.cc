@@ -42,14 +42,8 @@ Result<void> RowTransaction::begin_query(const QueryOptions& query) {
 }
 
 Result<bool> RowTransaction::try_move_to_newest_snapshot() {
-  Writer& writer = services_.writer;
-  std::optional<OpenSnapshot> snapshot;
-  if (!writer.get_monitor().is_held()) snapshot = writer.get_reader().try_open_published_snapshot();
-  if (!snapshot) {
-    const MonitorScope lock = writer.acquire_lock();
-    if (!writer.is_available()) return false;
-    snapshot = writer.get_reader().open_snapshot();
-  }
+  std::optional<OpenSnapshot> snapshot = services_.writer.get_reader().try_open_snapshot();
+  if (!snapshot) return false;
   last_move_time_ = snapshot->start_time;
   const ReadView& view = pages_->get_view();
   if (view.get_snapshot().includes(snapshot->state->snapshot)) return true;
@@ -57,10 +51,10 @@ Result<bool> RowTransaction::try_move_to_newest_snapshot() {
   TransactionOptions options = options_;
   // The first snapshot has confirmed the transaction (W10).
   options.is_strong = true;
-  options.includes_pending_commits = false;
+
   auto newer = std::make_shared<PageTransaction>(services_, fiber_, options, Visibility::kCommitted,
                                                  std::move(*snapshot));
-  newer->get_view().succeed_view(view);
+  newer->get_view().include_commits_of(view);
   std::shared_ptr<PageTransaction> older = pages_;
   if (!TRY(try_move_to(std::move(newer)))) return false;
   PROBE("txn.statement_snapshot");
