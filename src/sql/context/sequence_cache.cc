@@ -23,16 +23,23 @@ constexpr Duration kRangeLifetime = std::chrono::seconds(5);
 // The transaction that has failed on an outdated value, and the next one, which may be its retry.
 constexpr int kUncachedTransactionCount = 2;
 
+// Returns the size of a range that the sequence can afford to lose with each connection.
+std::int64_t get_max_shared_range_size(const SequenceParameters& parameters) {
+  const absl::int128 increment = parameters.increment;
+  const absl::int128 value_count = (absl::int128(parameters.maximum) - parameters.minimum) /
+                                   (increment > 0 ? increment : -increment);
+  return static_cast<std::int64_t>(
+      std::clamp<absl::int128>(value_count / kMinSharedRangeCount, 1, kMaxRangeSize));
+}
+
 // Each new range starts on the last leaf of an index on the values, which all connections share.
 // So a connection takes as many values as the others reserved since previous_value, its last one.
 std::int64_t get_shared_range_size(const SequenceParameters& parameters,
                                    std::int64_t previous_value, std::int64_t next_value) {
-  const absl::int128 increment = parameters.increment;
-  const absl::int128 foreign_count = (absl::int128(next_value) - previous_value) / increment - 1;
-  const absl::int128 value_count = (absl::int128(parameters.maximum) - parameters.minimum) /
-                                   (increment > 0 ? increment : -increment);
-  return static_cast<std::int64_t>(std::clamp<absl::int128>(
-      std::min(foreign_count, value_count / kMinSharedRangeCount), 1, kMaxRangeSize));
+  const absl::int128 foreign_count =
+      (absl::int128(next_value) - previous_value) / parameters.increment - 1;
+  return static_cast<std::int64_t>(
+      std::clamp<absl::int128>(foreign_count, 1, get_max_shared_range_size(parameters)));
 }
 
 SequenceParameters get_own_parameters(const SessionContext& context,
@@ -553,6 +560,7 @@ Result<SequenceCache::Range> SequenceCache::reserve_range(const SequenceSchema& 
   Range range{.reservation_time = context_.shared.loop.get_time(),
               .statement_number = statement_number_,
               .batch_number = batch_number_};
+  std::optional<SequenceCounter> first_counter;
   const auto reserve_values = [&](Transaction& transaction) -> Result<void> {
     // RESTART and DROP erase the old counter, which would then read as a new one. So the definition
     // comes from the same snapshot as the counter.
@@ -563,7 +571,8 @@ Result<SequenceCache::Range> SequenceCache::reserve_range(const SequenceSchema& 
         TRY(read_and_confirm_counter(transaction, sequence, range.parameters));
     range.counter = counter;
     range.next_value = TRY(get_next_value(range.parameters, counter, sequence.name));
-    range.size = choose_range_size(range, state);
+    if (!first_counter) first_counter = counter;
+    range.size = choose_range_size(range, state, /*is_contended=*/counter != first_counter);
     range.remaining_count =
         advance_counter(range.parameters, range.next_value, range.size, range.counter);
     TRY(check_counter_advances(sequence, *newest.catalog, range.parameters, counter,
@@ -577,8 +586,10 @@ Result<SequenceCache::Range> SequenceCache::reserve_range(const SequenceSchema& 
   return range;
 }
 
-// range.counter is that before the reservation.
-std::int64_t SequenceCache::choose_range_size(const Range& range, const State& state) const {
+// range.counter is that before the reservation. is_contended says that the reservation has lost to
+// another one.
+std::int64_t SequenceCache::choose_range_size(const Range& range, const State& state,
+                                              bool is_contended) const {
   if (range.parameters.cache_size) return *range.parameters.cache_size;
   const Range& previous = state.range;
   const bool is_busy = range.reservation_time - previous.reservation_time < kRangeLifetime;
@@ -592,6 +603,11 @@ std::int64_t SequenceCache::choose_range_size(const Range& range, const State& s
     return has_rival && previous.batch_number != batch_number_
                ? std::clamp<std::int64_t>(previous.size, 1, size)
                : size;
+  }
+  if (is_contended) {
+    // Connections that insert one row each must not use up an integer sequence.
+    const std::int64_t max_size = get_max_shared_range_size(range.parameters);
+    if (previous.size > 0 || max_size == kMaxRangeSize) return std::max(size, max_size);
   }
   if (!is_busy || previous.parameters != range.parameters ||
       previous.counter.generation != range.counter.generation) {

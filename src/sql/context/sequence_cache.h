@@ -169,7 +169,8 @@ class SequenceCache {
   Result<void> confirm_newest_range(Range& range);
   Result<Range> reserve_range(const SequenceSchema& sequence, const State& state,
                               SequenceCaller caller);
-  [[nodiscard]] std::int64_t choose_range_size(const Range& range, const State& state) const;
+  [[nodiscard]] std::int64_t choose_range_size(const Range& range, const State& state,
+                                               bool is_contended) const;
 
   SessionContext& context_;
   std::map<ObjectId, State> states_;

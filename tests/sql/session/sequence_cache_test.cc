@@ -51,6 +51,23 @@ TEST_F(SequenceCacheTest, RangeGrowsToWhatOtherSessionsReservedMeanwhile) {
   EXPECT_EQ(writer_.one_shot_count - initial_count, 1);
 }
 
+TEST_F(SequenceCacheTest, ContendedReservationTakesALargeRange) {
+  create_orders();
+  session_.run_statements("BEGIN");
+  run_before_commit([&] { generate_values(peer_, 1); });
+  EXPECT_THAT(insert_orders(session_, 1), has_responses("2"));
+  EXPECT_THAT(generate_values(peer_, 1), has_responses("8194"));
+}
+
+TEST_F(SequenceCacheTest, FirstRangeOfAnIntegerSequenceHasOneValueDespiteContention) {
+  session_.run_statements("ALTER SEQUENCE ids AS integer");
+  create_orders();
+  session_.run_statements("BEGIN");
+  run_before_commit([&] { generate_values(peer_, 1); });
+  EXPECT_THAT(insert_orders(session_, 1), has_responses("2"));
+  EXPECT_THAT(generate_values(peer_, 1), has_responses("3"));
+}
+
 TEST_F(SequenceCacheTest, RarelyUsedSequenceIsConsecutiveAcrossSessions) {
   for (int value = 1; value <= 6; ++value) {
     EXPECT_THAT(generate_values(value % 2 == 0 ? session_ : peer_, 1),
