@@ -129,8 +129,15 @@ class Runner final : public TransactionRunner, private RowTransaction::LookupObs
     bool precedes_splits = false;
     // Set by an interactive loser: a transaction that begins before this time inherits the state.
     std::optional<MonotonicTime> retry_deadline;
+    // An attempt of the interactive transaction has queued for a reservation. Until then, a small
+    // one gets a new priority for each commit and reservation, so that it passes no earlier
+    // request.
+    bool has_reserved = false;
 
     [[nodiscard]] bool is_long() const;
+    [[nodiscard]] bool is_small() const {
+      return pages.size() <= kLargePageCount && !is_long() && !has_lost_search;
+    }
   };
 
   // The end of one execution that did not fail.
@@ -176,6 +183,8 @@ class Runner final : public TransactionRunner, private RowTransaction::LookupObs
   Result<Outcome> commit_rows(RowTransaction& transaction, RetryState& retry_state);
 
   Result<void> handle_lookup(RowTransaction& rows, TreeId tree, std::string_view key) override;
+  // Fails if the writer has many retries, and the commit of transaction would very probably fail.
+  Result<void> check_for_early_loss(Transaction& transaction);
   // Starts a turn if the transaction has the signature of a loser whose retry has not started.
   Result<void> match_recent_losses(RowTransaction& rows, std::span<const TreeKey> keys);
   void adopt_retry(std::uint64_t signature);
@@ -236,6 +245,12 @@ class Runner final : public TransactionRunner, private RowTransaction::LookupObs
   TransactionSignature signature_;
   // Its opening statement has not started, or may still replace its snapshot.
   bool is_opening_ = false;
+  // It has no named row lock, and so loses to every write of its leaves.
+  bool may_lose_early_ = false;
+  // The tree and leaf for which check_for_early_loss has failed it.
+  std::optional<std::pair<TreeId, PageId>> early_loss_;
+  // A decaying maximum of the durations of the client's interactive transactions.
+  Duration recent_duration_{};
   bool has_confirmed_failure_ = false;
   TreeId unreserved_tree_ = PageId::kNone;
   BulkTurnPolicy bulk_turn_policy_;

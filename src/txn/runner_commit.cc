@@ -61,7 +61,7 @@ std::optional<Runner::Outcome> Runner::try_submit(PreparedAttempt& prepared,
                                                   RetryState& retry_state) {
   using enum Outcome::Kind;
   WriteSet& write_set = *prepared.attempt;
-  const auto ticket = std::move(retry_state.ticket);
+  auto ticket = std::move(retry_state.ticket);
   if (std::ranges::any_of(prepared.confirming_pages,
                           [&](PageId page) { return services_.sync_policy.is_contended(page); })) {
     return Outcome{.kind = kUnconfirmed, .write_set = prepared.attempt};
@@ -85,6 +85,10 @@ std::optional<Runner::Outcome> Runner::try_submit(PreparedAttempt& prepared,
   write_set.is_urgent = ticket && ticket->is_contended();
   writer_.get_pipeline().try_submit(prepared.attempt);
   prepared.pins.release_pages();
+  if (ticket && !retry_state.reserved_pages.empty() &&
+      services_.scheduler.share_turn(*ticket, prepared.attempt)) {
+    retry_state.ticket = std::move(ticket);
+  }
   return std::nullopt;
 }
 

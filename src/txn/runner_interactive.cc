@@ -35,7 +35,8 @@ Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& opt
                                  services_.sync_policy.should_synchronize();
   if (effective_options.is_strong) TRY(fiber_.synchronize());
   signature_.clear();
-  is_opening_ = options.requires_current_data && !options.is_replayed;
+  may_lose_early_ = is_opening_ = options.requires_current_data && !options.is_replayed;
+  early_loss_.reset();
   if (!options.is_single_query) {
     const bool has_state = options.continues_transaction && !retry_state_.retry_deadline;
     retry_state_ = has_state ? take_current_state() : take_retry_state();
@@ -65,6 +66,8 @@ Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
   RetryState retry_state = take_current_state();
   auto& rows = dynamic_cast<RowTransaction&>(*transaction);
   record_duration(rows, retry_state);
+  recent_duration_ =
+      std::clamp(retry_state.duration, recent_duration_ - recent_duration_ / 16, kMaxIdleDuration);
   Result<Outcome> outcome = commit_rows(rows, retry_state);
   if (!outcome) {
     if (outcome.error()->code == ErrorCode::kSerializationFailure) {
@@ -92,6 +95,9 @@ void Runner::release_turn() {
 Result<void> Runner::renew_turn() {
   if (retry_state_.ticket || retry_state_.pages.empty() || retry_state_.retry_deadline) return {};
   const MonitorScope lock = writer_.acquire_lock();
+  if (!std::exchange(retry_state_.has_reserved, true) && retry_state_.is_small()) {
+    retry_state_.priority = services_.scheduler.make_priority();
+  }
   request_turn(retry_state_, kInteractiveWaitTimeout);
   Result<void> result = wait_for_turn(retry_state_);
   if (!result) retry_state_.ticket.reset();
@@ -162,7 +168,12 @@ void Runner::record_loss(Transaction& transaction) {
     retry_state.duration = std::max(retry_state.duration, kMaxIdleDuration);
   }
   rows.mark_validated_reads();
-  record_outdated_reads(rows, std::move(retry_state));
+  if (!early_loss_) return record_outdated_reads(rows, std::move(retry_state));
+  retry_state.duration = std::max(retry_state.duration, recent_duration_);
+  RowPlacer placer(services_, rows);
+  placer.record_conflict(early_loss_->first, early_loss_->second);
+  placer.report_lost_leaves();
+  record_interactive_loss(rows, std::move(retry_state), make_conflict_outcome(placer));
 }
 
 // An idle client may be waiting for the transactions that its own turn delays, so idle time must
@@ -250,6 +261,9 @@ Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, RetrySt
 
   RowPlacer placer(services_, transaction);
   TRY(run_without_expiry(retry_state.ticket.get(), [&] { return placer.load_leaves(); }));
+  if (!retry_state.has_reserved && retry_state.is_small()) {
+    retry_state.priority = services_.scheduler.make_priority();
+  }
   RetryState placement{.priority = retry_state.priority,
                        .turn_pages = list_turn_pages(placer.get_writes()),
                        .ticket = std::move(retry_state.ticket)};

@@ -6,10 +6,32 @@
 #include "txn/runner.h"
 
 namespace quorate {
+namespace {
+
+// With fewer small retries on the writer, a conflict is reported only by the commit.
+constexpr int kMinEarlyLossRetryCount = 4;
+// Each statement examines all earlier reads.
+constexpr std::size_t kMaxEarlyLossReadCount = 256;
+
+// Returns whether the page has a later version, other than that of one split or merge.
+bool has_later_write(const Writer& writer, PageRead leaf) {
+  if (writer.get_reader().find_newest_version(leaf.page) <= leaf.version) return false;
+  const MonitorScope lock = writer.acquire_lock();
+  const CommittedPage* const newest = writer.get_reader().find_newest(leaf.page);
+  return newest != nullptr && newest->version > leaf.version &&
+         (newest->version > leaf.version + 1 ||
+          newest->image->get_right_sibling() == leaf.right_sibling);
+}
+
+}  // namespace
 
 Result<void> Runner::begin_query(Transaction& transaction, std::uint64_t fingerprint,
                                  bool may_wait) {
-  if (signature_.has_opening_statement()) is_opening_ = false;
+  may_lose_early_ &= may_wait;
+  if (signature_.has_opening_statement()) {
+    is_opening_ = false;
+    TRY(check_for_early_loss(transaction));
+  }
   auto* const rows = is_opening_ ? dynamic_cast<RowTransaction*>(&transaction) : nullptr;
   if (rows == nullptr || !rows->has_page_checks()) return {};
   is_opening_ = may_wait && rows->can_replace_snapshot();
@@ -17,6 +39,30 @@ Result<void> Runner::begin_query(Transaction& transaction, std::uint64_t fingerp
   if (std::exchange(retry_state_.defers_turn, false)) return start_turn(*rows);
   if (!is_opening_ || signature_.get_keys().empty()) return {};
   return match_recent_losses(*rows, signature_.get_keys());
+}
+
+// The remaining statements of a transaction that cannot commit would only take time from the
+// retries that hold the busy pages.
+Result<void> Runner::check_for_early_loss(Transaction& transaction) {
+  if (!may_lose_early_ || services_.scheduler.get_small_retry_count() < kMinEarlyLossRetryCount)
+    return {};
+  auto* const rows = dynamic_cast<RowTransaction*>(&transaction);
+  if (rows == nullptr || rows->get_reads().size() > kMaxEarlyLossReadCount) return {};
+  for (const KeyRead& read : rows->get_reads()) {
+    if (read.on_leaf_conflict != KeyRead::LeafConflict::kFail || read.leaves.size() != 1) continue;
+    const PageRead& leaf = read.leaves.front();
+    if (!has_later_write(writer_, leaf) &&
+        (retry_state_.has_reserved || !services_.scheduler.has_small_retry(leaf.page))) {
+      continue;
+    }
+    PROBE("txn.lost_early");
+    const MonitorScope lock = writer_.acquire_lock();
+    early_loss_ = {read.tree, leaf.page};
+    RowPlacer placer(services_, *rows);
+    placer.record_conflict(read.tree, leaf.page);
+    return make_loss_error(make_conflict_outcome(placer));
+  }
+  return {};
 }
 
 void Runner::fix_snapshot() {
@@ -51,6 +97,7 @@ void Runner::adopt_retry(std::uint64_t signature) {
   retry_state_.priority = std::min(retry_state_.priority, retry->priority);
   retry_state_.duration = retry->duration;
   retry_state_.loss_count = retry->loss_count;
+  retry_state_.has_reserved |= retry->has_reserved;
   retry_state_.pages = std::move(retry->pages);
   retry_state_.validated_pages = std::move(retry->validated_pages);
 }
@@ -74,8 +121,7 @@ std::optional<std::uint64_t> Runner::find_loss_signature(RowTransaction& rows,
 }
 
 void Runner::publish_loss(RetryState& retry_state, std::optional<std::uint64_t> signature) {
-  const bool is_small = retry_state.pages.size() <= kLargePageCount && !retry_state.is_long() &&
-                        !retry_state.has_lost_search;
+  const bool is_small = retry_state.is_small();
   retry_state.defers_turn = is_small && retry_state.may_defer_turn &&
                             signature_.has_opening_statement() && !retry_state.pages.empty();
   retry_state.loss_signature = is_small ? signature : std::nullopt;
@@ -84,6 +130,7 @@ void Runner::publish_loss(RetryState& retry_state, std::optional<std::uint64_t> 
                                    {.priority = retry_state.priority,
                                     .duration = retry_state.duration,
                                     .loss_count = retry_state.loss_count,
+                                    .has_reserved = retry_state.has_reserved,
                                     .pages = retry_state.pages,
                                     .validated_pages = retry_state.validated_pages},
                                    writer_.get_context().get_time() + kRetryWindow);

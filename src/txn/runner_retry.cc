@@ -194,6 +194,7 @@ void Runner::request_turn(RetryState& retry_state, Duration timeout) {
        .pages = retry_state.pages,
        .validated_pages = retry_state.validated_pages,
        .reserved_pages = retry_state.reserved_pages,
+       .is_small_retry = retry_state.has_reserved && retry_state.is_small(),
        .required_version = find_required_version(retry_state.reads, retry_state.pages),
        .wait_timeout = timeout + std::min(2 * retry_state.duration, kMaxTurnDuration),
        .turn_duration = std::min(2 * retry_state.duration + kTurnSlack, kMaxTurnDuration)});

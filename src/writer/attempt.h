@@ -55,6 +55,10 @@ class Attempt : public WriteSet {
   [[nodiscard]] bool is_committed() const { return state_ == AttemptState::kCommitted; }
   [[nodiscard]] bool is_aborted() const { return state_ == AttemptState::kAborted; }
 
+  // Returns whether each of its records has had four acceptances.
+  [[nodiscard]] bool has_won_votes() const { return has_won_votes_; }
+  void set_won_votes() { has_won_votes_ = true; }
+
   // Returns whether its client can be answered, if only that the outcome is unknown. Thread-safe.
   [[nodiscard]] bool has_result() const { return !is_undecided() || has_timed_out_; }
   // Notified when has_result becomes true.
@@ -146,6 +150,7 @@ class Attempt : public WriteSet {
   // Atomic, so that a client learns of its commit without the writer's lock.
   std::atomic<AttemptState> state_ = AttemptState::kVoting;
   std::atomic<bool> has_timed_out_ = false;
+  bool has_won_votes_ = false;
   std::atomic<std::uint32_t> revision_ = 0;
   AbortReason abort_reason_;
   std::vector<AttemptRef> kept_splits_;

@@ -114,9 +114,12 @@ void Speculations::abort_all() {
 
 void Speculations::tick() {
   for (auto speculation = pages_.begin(); speculation != pages_.end();) {
-    speculation = context_.get_tick_count() >= speculation->second.timeout_tick
-                      ? end_speculation(speculation, /*is_confirmed=*/false)
-                      : std::next(speculation);
+    if (context_.get_tick_count() < speculation->second.timeout_tick) {
+      ++speculation;
+      continue;
+    }
+    PROBE("speculation.timed_out");
+    speculation = end_speculation(speculation, /*is_confirmed=*/false);
   }
 }
 

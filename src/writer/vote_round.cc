@@ -171,6 +171,7 @@ void VoteRound::record_acceptance(VoteTracker& tracker, NodeId sender) {
   if (!tracker.has_quorum) return;
   // It is about to be appended.
   tracker.attempt->prefetch();
+  tracker.attempt->set_won_votes();
   round_trip_ +=
       std::min(context_.get_time() - tracker.first_send_time - round_trip_, kTickInterval) / 16;
   batch_timer_.set_round_trip(round_trip_);

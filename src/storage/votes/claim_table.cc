@@ -1,6 +1,7 @@
 #include "storage/votes/claim_table.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "base/probe.h"
 
@@ -10,6 +11,8 @@ namespace {
 // A claim expires when its renewal is overdue by this much, and when its writer has sent no update
 // for this long.
 constexpr std::uint64_t kExpiryTicks = 5;
+// A notice with this version revokes the earlier ones.
+constexpr PageVersion kUnreachableVersion = std::numeric_limits<PageVersion>::max();
 
 }  // namespace
 
@@ -36,12 +39,15 @@ void ClaimTable::mark_changed(PageId page) {
   send_notices_.request();
 }
 
-void ClaimTable::remove_claim(PageId page, Slot slot) {
+std::optional<ClaimTable::Claimant> ClaimTable::remove_claim(PageId page, Slot slot) {
   const auto claimants = pages_.find(page);
-  if (claimants == pages_.end()) return;
-  const auto* const claimant = std::ranges::find(claimants->second, slot, &Claimant::slot);
-  if (claimant != claimants->second.end()) claimants->second.erase(claimant);
+  if (claimants == pages_.end()) return std::nullopt;
   mark_changed(page);
+  const auto* const claimant = std::ranges::find(claimants->second, slot, &Claimant::slot);
+  if (claimant == claimants->second.end()) return std::nullopt;
+  const Claimant removed = *claimant;
+  claimants->second.erase(claimant);
+  return removed;
 }
 
 void ClaimTable::handle(NodeId sender, const ClaimUpdate& update) {
@@ -51,7 +57,7 @@ void ClaimTable::handle(NodeId sender, const ClaimUpdate& update) {
   }
   for (const Claim& claim : update.claims) {
     // A renewal also repeats the notice, in case it was lost.
-    remove_claim(claim.page, update.slot);
+    const std::optional<Claimant> previous = remove_claim(claim.page, update.slot);
     Claimants& claimants = pages_[claim.page];
     const auto* const younger = std::ranges::find_if(
         claimants, [&](const Claimant& other) { return other.claim.priority > claim.priority; });
@@ -59,7 +65,8 @@ void ClaimTable::handle(NodeId sender, const ClaimUpdate& update) {
         younger, {.node = sender,
                   .slot = update.slot,
                   .claim = claim,
-                  .expiry_tick = context_.get_tick_count() + claim.renewal_ticks + kExpiryTicks});
+                  .expiry_tick = context_.get_tick_count() + claim.renewal_ticks + kExpiryTicks,
+                  .has_turn = previous && previous->has_turn && previous->claim.id == claim.id});
     mark_changed(claim.page);
   }
 }
@@ -95,11 +102,29 @@ void ClaimTable::notify_claimants(Claimants& claimants) {
   auto* const first_write = std::ranges::find_if(claimants, [](const Claimant& claimant) {
     return claimant.claim.kind == RecordKind::kWrite;
   });
-  for (Claimant& claimant :
-       std::span(claimants.begin(), std::max(first_write, claimants.begin() + 1))) {
+  auto* const first_waiting = std::max(first_write, claimants.begin() + 1);
+  for (Claimant& claimant : std::span(first_waiting, claimants.end())) {
+    if (!std::exchange(claimant.has_turn, false)) continue;
+    PROBE("claims.revoked_turn");
+    claimant.last_notice.reset();
+    context_.send(claimant.node, TurnNotice{.page = claimant.claim.page,
+                                            .claim_id = claimant.claim.id,
+                                            .version = kUnreachableVersion,
+                                            .author = claimants.front().slot,
+                                            .is_contended = true});
+  }
+  for (Claimant& claimant : std::span(claimants.begin(), first_waiting)) {
     std::optional<TurnNotice> notice = build_notice_(claimant.claim, claimant.slot);
-    if (!notice || claimant.notified_version == notice->version) continue;
-    claimant.notified_version = notice->version;
+    if (!notice) continue;
+    const NoticeSummary summary(notice->version, notice->author, notice->attempt,
+                                notice->redo_base_version);
+    // The commit of the announced version is no news to a writer that watches its log.
+    const bool is_known =
+        claimant.last_notice == summary || (claimant.last_notice && !notice->attempt &&
+                                            std::get<0>(*claimant.last_notice) == notice->version);
+    if (is_known) continue;
+    claimant.has_turn = true;
+    claimant.last_notice = summary;
     notice->claim_id = claimant.claim.id;
     notice->is_contended |= claimants.size() > 1 && first_write != claimants.end();
     context_.send(claimant.node, std::move(*notice));

@@ -3,6 +3,8 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <tuple>
+
 #include "protocol/node_context.h"
 
 namespace quorate {
@@ -21,8 +23,6 @@ class ClaimTable {
   [[nodiscard]] std::optional<Slot> find_older_claimant(const Record& record, Slot slot,
                                                         Priority priority) const;
 
-  [[nodiscard]] bool is_claimed(PageId page) const { return pages_.contains(page); }
-
   // Call when the votes or the version of page change.
   void mark_changed(PageId page);
 
@@ -30,18 +30,25 @@ class ClaimTable {
   void tick();
 
  private:
+  // The version, the author, the attempt and the base of the redo.
+  using NoticeSummary =
+      std::tuple<PageVersion, Slot, std::optional<AttemptId>, std::optional<PageVersion>>;
+
   struct Claimant {
     NodeId node{};
     Slot slot = 0;
     Claim claim;
     std::uint64_t expiry_tick = 0;
-    std::optional<PageVersion> notified_version;
+    // It has had a notice that has not been revoked.
+    bool has_turn = false;
+    // Of the last notice since the claim was placed or renewed.
+    std::optional<NoticeSummary> last_notice;
   };
 
   // Oldest first, at most one per slot.
   using Claimants = absl::InlinedVector<Claimant, 2>;
 
-  void remove_claim(PageId page, Slot slot);
+  std::optional<Claimant> remove_claim(PageId page, Slot slot);
   void send_notices();
   void notify_claimants(Claimants& claimants);
 

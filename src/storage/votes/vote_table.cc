@@ -167,29 +167,30 @@ VoteTable::HeldAttempts::iterator VoteTable::release(Slot slot, HeldAttempts::it
   return attempts_.at(slot).erase(attempt);
 }
 
-bool VoteTable::is_contended(PageId page, Slot slot) const {
-  return claims_.is_claimed(page) ||
-         std::ranges::any_of(find_votes(page), [&](const Vote& vote) { return vote.slot != slot; });
-}
-
 void VoteTable::handle(const AbortNotice& notice) {
-  absl::btree_map<PageId, PageVersion> contended_writes;
+  absl::btree_map<PageId, PageVersion> announced_writes;
   HeldAttempts& attempts = attempts_.at(notice.slot);
   for (const AttemptSequence sequence : notice.sequences) {
     const auto attempt = attempts.find({notice.epoch, sequence});
     if (attempt == attempts.end()) continue;
+    const auto is_announced = [&](const Vote& vote) {
+      return vote.attempt == attempt->second.get() && vote.is_announced;
+    };
     for (const Record& record : attempt->second->records) {
-      if (attempt->second->is_accepted && record.kind == RecordKind::kWrite &&
-          is_contended(record.page, notice.slot)) {
-        contended_writes.try_emplace(record.page, record.base_version);
+      if (std::ranges::any_of(find_votes(record.page), is_announced)) {
+        announced_writes.try_emplace(record.page, record.base_version);
       }
     }
     release(notice.slot, attempt);
   }
-  for (const auto& [page, base_version] : contended_writes) {
-    context_.send(context_.get_placement().get_writer_nodes(),
-                  ForeignAbortNotice{page, notice.slot, base_version});
-  }
+  if (announced_writes.empty()) return;
+  // These follow the new turn notices, or a writer could speculate on an old one again.
+  context_.get_loop().defer([this, slot = notice.slot, writes = std::move(announced_writes)] {
+    for (const auto& [page, base_version] : writes) {
+      context_.send(context_.get_placement().get_writer_nodes(),
+                    ForeignAbortNotice{page, slot, base_version});
+    }
+  });
 }
 
 std::optional<TurnNotice> VoteTable::build_notice(const Claim& claim, Slot claimant) const {
@@ -211,7 +212,10 @@ std::optional<TurnNotice> VoteTable::build_notice(const Claim& claim, Slot claim
     if (vote.attempt->is_hidden || notice.redo.size() > kMaxAnnouncedRedoBytes) {
       notice.redo_base_version.reset();
     }
-    if (notice.redo_base_version) notice.redo += vote.attempt->records[vote.record_index].redo;
+    if (notice.redo_base_version) {
+      notice.redo += vote.attempt->records[vote.record_index].redo;
+      vote.is_announced = true;
+    }
     notice.version = vote.base_version + 1;
     notice.author = vote.slot;
     notice.attempt = {vote.attempt->epoch, vote.attempt->sequence};

@@ -64,6 +64,8 @@ class VoteTable {
     std::uint32_t record_index = 0;
     Slot slot = 0;
     RecordKind kind = RecordKind::kWrite;
+    // A turn notice has had its redo, so a writer may have speculated on it.
+    mutable bool is_announced = false;
   };
 
   static std::unique_ptr<HeldAttempt> decode_attempt(Decoder& decoder, Epoch epoch);
@@ -76,7 +78,6 @@ class VoteTable {
                                                          const Record& record) const;
   HeldAttempts::iterator release(Slot slot, HeldAttempts::iterator attempt);
   [[nodiscard]] std::optional<TurnNotice> build_notice(const Claim& claim, Slot claimant) const;
-  [[nodiscard]] bool is_contended(PageId page, Slot slot) const;
 
   NodeContext& context_;
   const PageStore& pages_;

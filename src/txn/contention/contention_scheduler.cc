@@ -25,6 +25,8 @@ constexpr Duration kMinUpgradeTimeout = std::chrono::seconds(1);
 constexpr std::size_t kLongQueueLength = 4;
 // Each ticket that executes earlier in a shared turn extends the deadline of the next by this much.
 constexpr Duration kTurnDurationPerTicket = std::chrono::microseconds(300);
+// The claims of a small retry count as this much older during its turn.
+constexpr Priority kHolderSeniority = Duration(std::chrono::minutes(1)).count() * kSlotCount;
 // Priorities follow a clock that steps back by more. They would otherwise lose to every other
 // writer.
 constexpr Duration kMaxPriorityLead = std::chrono::seconds(1);
@@ -79,6 +81,8 @@ std::unique_ptr<ContentionScheduler::Ticket> ContentionScheduler::enqueue(Reques
       2 * kTickInterval * static_cast<int>(ticket->pages_.size() / kClaimsPerTick);
   ticket->deadline_ = writer_.get_context().get_time() + request.wait_timeout + claim_duration;
   CHECK(tickets_.emplace(request.priority, ticket.get()).second);
+  ticket->is_small_retry_ = request.is_small_retry;
+  count_small_retry(*ticket, 1);
   join_queues(*ticket, ticket->pages_);
   return ticket;
 }
@@ -87,6 +91,8 @@ void ContentionScheduler::extend_ticket(Ticket& ticket, std::span<const PageId> 
                                         Duration wait_timeout) {
   if (!ticket.has_exclusive_turn()) return;
   PROBE("contention.extended_ticket");
+  count_small_retry(ticket, -1);
+  ticket.is_small_retry_ = false;
   for (const PageId page : ticket.pages_) {
     PageQueue& queue = queues_.at(page);
     --queue.granted_count;
@@ -127,6 +133,23 @@ void ContentionScheduler::join_queues(const Ticket& ticket, std::span<const Page
   run_queues_.request();
 }
 
+bool ContentionScheduler::share_turn(Ticket& ticket, AttemptRef attempt) {
+  if (ticket.state_ != Ticket::State::kGranted) return false;
+  count_small_retry(ticket, -1);
+  ticket.is_small_retry_ = false;
+  ticket.kind_ = TurnKind::kShared;
+  ticket.reserved_pages_.clear();
+  ticket.attempt_ = std::move(attempt);
+  for (const PageId page : ticket.pages_) {
+    PageQueue& queue = queues_.at(page);
+    queue.exclusive_priorities.erase(ticket.priority_);
+    queue.holders.erase(ticket.priority_);
+    if (queue.downgrade_priority == ticket.priority_) queue.downgrade_priority.reset();
+  }
+  run_queues_.request();
+  return true;
+}
+
 void ContentionScheduler::record_lost_vote(PageId page) {
   const std::uint64_t next_tick = writer_.get_context().get_tick_count() + 1;
   PageQueue& queue = queues_[page];
@@ -145,6 +168,7 @@ void ContentionScheduler::remove(Ticket& ticket) {
   const bool was_granted = ticket.state_ == Ticket::State::kGranted;
   ticket.state_ = was_granted ? Ticket::State::kExpired : Ticket::State::kTimedOut;
   tickets_.erase(ticket.priority_);
+  count_small_retry(ticket, -1);
   for (const PageId page : ticket.pages_) {
     PageQueue& queue = queues_.at(page);
     const bool was_oldest = *queue.priorities.begin() == ticket.priority_;
@@ -195,6 +219,26 @@ bool ContentionScheduler::has_reservation(PageId page) const {
   return queue != queues_.end() &&
          (!queue->second.exclusive_priorities.empty() ||
           writer_.get_context().get_tick_count() < queue->second.contention_end_tick);
+}
+
+void ContentionScheduler::count_small_retry(const Ticket& ticket, int increment) {
+  if (!ticket.is_small_retry_) return;
+  small_retry_count_ += increment;
+  for (const PageId page : ticket.pages_) {
+    small_retry_counts_.at(hash_page(page) % small_retry_counts_.size()) += increment;
+  }
+}
+
+bool ContentionScheduler::has_small_retry(PageId page) const {
+  if (small_retry_counts_.at(hash_page(page) % small_retry_counts_.size()) == 0) return false;
+  const MonitorScope lock = writer_.acquire_lock();
+  const auto queue = queues_.find(page);
+  return queue != queues_.end() &&
+         std::ranges::any_of(queue->second.exclusive_priorities, [&](Priority priority) {
+           const Ticket& ticket = *tickets_.at(priority);
+           return ticket.is_small_retry_ &&
+                  !std::ranges::binary_search(ticket.validated_pages_, page);
+         });
 }
 
 bool ContentionScheduler::has_later_version(PageRead read) const {
@@ -320,7 +364,7 @@ bool ContentionScheduler::prepare_turn(Ticket& ticket) {
              (newest_write == nullptr || newest_write->attempt->is_awaitable);
     }
     return newest_write == undecided.find_readable_write(page) &&
-           (!has_writer || queue.exclusive_priorities.empty() ||
+           (!has_writer || queue.granted_count > 0 || queue.exclusive_priorities.empty() ||
             *queue.exclusive_priorities.begin() > ticket.priority_);
   };
   for (std::size_t count = 0; count < ticket.pages_.size(); ++count) {
@@ -339,6 +383,7 @@ void ContentionScheduler::grant(Ticket& ticket) {
     ticket.is_contended_ |= writer_.get_context().get_tick_count() < queue.contention_end_tick;
     if (!ticket.is_exclusive_on(page)) continue;
     queue.holders.insert(ticket.priority_);
+    if (ticket.is_small_retry_) changed_claims_.insert(page);
     // A short turn then needs no upgrade.
     if (ticket.pages_.size() <= kClaimsPerTick) schedule_downgrade(page, queue);
   }
@@ -366,6 +411,13 @@ void ContentionScheduler::speculate(PageId page) {
 }
 
 void ContentionScheduler::run_queues() {
+  std::vector<Ticket*> finished_tickets;
+  for (const auto& [priority, ticket] : tickets_) {
+    if (ticket->attempt_ && ticket->attempt_->has_won_votes()) finished_tickets.push_back(ticket);
+  }
+  for (Ticket* const ticket : finished_tickets) {
+    remove(*ticket);
+  }
   std::vector<Ticket*> outdated_tickets;
   for (const auto& [priority, ticket] : tickets_) {
     if (ticket->is_upgrading()) continue_upgrade(*ticket);
@@ -387,6 +439,13 @@ void ContentionScheduler::run_queues() {
   }
 }
 
+// An older claim would start a second turn on the page, and one of the two would be lost.
+Priority ContentionScheduler::get_claim_priority(const PageQueue& queue) const {
+  const Priority oldest = *queue.priorities.begin();
+  if (queue.holders.empty() || !tickets_.at(*queue.holders.begin())->is_small_retry_) return oldest;
+  return std::min(oldest, *queue.holders.begin() - kHolderSeniority);
+}
+
 void ContentionScheduler::send_claims() {
   if (changed_claims_.empty()) return;
   // The records of a turn must reach the replicas before the release of its claim.
@@ -404,7 +463,7 @@ void ContentionScheduler::send_claims() {
       PageQueue& queue = entry->second;
       queue.is_downgraded = admits_validations(page, queue);
       update.claims.push_back(
-          {page, queue.claim_id, *queue.priorities.begin(),
+          {page, queue.claim_id, get_claim_priority(queue),
            queue.write_count > 0 && !queue.is_downgraded ? RecordKind::kWrite : RecordKind::kRead,
            std::max(queue.visit_interval_ticks, kRenewalTicks)});
     }

@@ -69,11 +69,14 @@ class ContentionScheduler {
     std::vector<PageId> validated_pages_;
     std::vector<PageId> reserved_pages_;
     std::optional<PageRead> required_version_;
+    // See share_turn.
+    AttemptRef attempt_;
     // Of the page that was last found not to be ready. The next search starts there.
     std::size_t blocking_index_ = 0;
     Duration turn_duration_{};
     State state_ = State::kWaiting;
     bool is_contended_ = false;
+    bool is_small_retry_ = false;
     bool excludes_validations_ = false;
     std::atomic<bool> is_placing_ = false;
     // Those that are still to be upgraded. The last requested_upgrade_count_ have a new claim.
@@ -93,6 +96,8 @@ class ContentionScheduler {
     std::vector<PageId> validated_pages;
     // Those of pages on which even a shared turn is exclusive.
     std::vector<PageId> reserved_pages;
+    // It is the reservation of a small interactive retry.
+    bool is_small_retry = false;
     // The wait ends without a turn once this page has a later version than it has now.
     std::optional<PageRead> required_version;
     Duration wait_timeout{};
@@ -123,12 +128,22 @@ class ContentionScheduler {
   // pages. Call this before its commit, and wait while Ticket::is_upgrading.
   void exclude_validations(Ticket& ticket);
 
+  // Call once the holder of ticket has submitted attempt. The rest of the turn is shared, and ends
+  // when attempt has won its votes. So no other writer gets the pages if it loses on another one.
+  // Returns false, and does nothing, if ticket has no turn.
+  bool share_turn(Ticket& ticket, AttemptRef attempt);
+
   // Makes transactions queue for page until the replicas have said whether it is still contended.
   void record_lost_vote(PageId page);
 
   // Returns whether page has an exclusive ticket, or a turn on it has just had rivals on other
   // writers.
   [[nodiscard]] bool has_reservation(PageId page) const;
+
+  // Returns the number of tickets with is_small_retry. Thread-safe.
+  [[nodiscard]] int get_small_retry_count() const { return small_retry_count_; }
+  // Returns whether one of them writes page. Thread-safe, and usually takes no lock.
+  [[nodiscard]] bool has_small_retry(PageId page) const;
 
   // Returns whether another transaction has an exclusive turn on a page of write_set.
   [[nodiscard]] bool has_held_page(const WriteSet& write_set) const;
@@ -184,6 +199,8 @@ class ContentionScheduler {
   [[nodiscard]] bool prepare_turn(Ticket& ticket);
   void join_queues(const Ticket& ticket, std::span<const PageId> pages);
   void grant(Ticket& ticket);
+  void count_small_retry(const Ticket& ticket, int increment);
+  [[nodiscard]] Priority get_claim_priority(const PageQueue& queue) const;
   void remove(Ticket& ticket);
   // Discards the notices of the page and asks for new ones.
   void replace_claim(PageId page, PageQueue& queue);
@@ -208,6 +225,9 @@ class ContentionScheduler {
   // The visit_tick of each queue.
   absl::btree_set<std::pair<std::uint64_t, PageId>> visits_;
   absl::btree_set<PageId> changed_claims_;
+  alignas(64) std::atomic<int> small_retry_count_ = 0;
+  // By a hash of their pages.
+  std::array<std::atomic<int>, 1024> small_retry_counts_{};
   alignas(64) std::atomic<std::uint64_t> last_priority_time_ = 0;
 };
 

@@ -17,6 +17,7 @@ struct PendingRetry {
   // How long the loser took.
   Duration duration{};
   std::uint32_t loss_count = 0;
+  bool has_reserved = false;
   // The pages that the retry reserves, and those of them that it does not write.
   std::vector<PageId> pages;
   std::vector<PageId> validated_pages;

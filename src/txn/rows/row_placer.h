@@ -42,6 +42,9 @@ class RowPlacer {
   // list_checked_leaves that has a newer version, if there is one.
   void record_first_changed_leaf();
 
+  // Sets the result of get_conflict.
+  Failure record_conflict(TreeId tree, PageId page, const KeyRead* queue_read = nullptr);
+
   // Returns what made the last place_rows fail, if that was a conflict.
   [[nodiscard]] const std::optional<Conflict>& get_conflict() const { return conflict_; }
 
@@ -74,7 +77,6 @@ class RowPlacer {
   Result<void> check_keys(const KeyRead& read, PageTransaction& target);
   Result<void> confirm_snapshot_reads(PageTransaction& target);
   Result<std::optional<std::string>> find_changed_key(const KeyRead& read, PageTransaction& target);
-  Failure record_conflict(TreeId tree, PageId page, const KeyRead* queue_read = nullptr);
   Failure record_conflict(AbortCause cause);
 
   TransactionServices& services_;
