@@ -55,14 +55,14 @@ class alignas(64) LatchedPageMap {
     shard.pages.prefetch(page);
   }
 
-  // Calls update with each value, and erases those for which it returns true.
+  // Calls update with each page and its value, and erases those for which it returns true.
   template <typename Update>
   void erase_if(Update update) {
     for (Shard& shard : shards_) {
       const Latch pages(shard);
       std::vector<PageId> erased_pages;
       pages->for_each([&](PageId page, const Value&) {
-        if (update(*pages->find(page))) erased_pages.push_back(page);
+        if (update(page, *pages->find(page))) erased_pages.push_back(page);
       });
       for (const PageId page : erased_pages) {
         pages->erase(page);

@@ -114,6 +114,7 @@ void PageCache::apply(const Record& record, EntryId origin, PageRef image) {
   if (!image && find_version(record.page) == nullptr) return;
   const auto shard = entries_.latch_shard(record.page);
   PageEntry& entry = (*shard)[record.page];
+  entries_.invalidate_copies(record.page, entry);
   if (!entry.has_version) entry.newest.version = record.base_version;
   if (advance(record.page, entry, record, origin, std::move(image))) return;
   if (record.redo != kOmittedRedo) {
@@ -221,7 +222,10 @@ void PageCache::finish_load(PageId page, std::optional<CommittedPage> loaded) {
 
 void PageCache::clear() {
   ++generation_;
-  entries_.erase_if(drop_version);
+  entries_.erase_if([this](PageId page, PageEntry& entry) {
+    entries_.invalidate_copies(page, entry);
+    return drop_version(entry);
+  });
   image_bytes_ = 0;
   policy_.clear();
   old_versions_.take_unneeded(/*oldest_snapshot=*/nullptr, /*max_count=*/0);
@@ -257,6 +261,7 @@ void PageCache::drop_image(PageId page, PageMap<PageEntry>& shard) {
     if (std::exchange(hold->second.is_evicted, false)) --evicted_hold_count_;
   }
   PageEntry& entry = *shard.find(page);
+  entries_.invalidate_copies(page, entry);
   entry.newest.image.reset();
   image_bytes_ -= std::exchange(entry.bytes, 0);
   if (entry.pin_count == 0 && drop_version(entry)) shard.erase(page);

@@ -35,6 +35,7 @@ class PageCache {
     return visit(*entry);
   }
 
+  [[nodiscard]] std::size_t get_capacity_pages() const { return capacity_pages_; }
   [[nodiscard]] PageTable& get_table() { return entries_; }
   [[nodiscard]] const OldVersions& get_old_versions() const { return old_versions_; }
 

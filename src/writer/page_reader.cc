@@ -70,6 +70,16 @@ bool PageReader::has_changed_since(const OpenSnapshot& snapshot) const {
          host_.get_read_state().applied_count != snapshot.state->applied_count;
 }
 
+ThreadPageCache* PageReader::find_thread_cache() {
+  static std::atomic<std::size_t> thread_count = 0;
+  thread_local const std::size_t thread_index = thread_count++;
+  if (thread_index >= thread_caches_.size()) return nullptr;
+  std::unique_ptr<ThreadPageCache>& cache = thread_caches_.at(thread_index);
+  if (!cache)
+    cache = std::make_unique<ThreadPageCache>(cache_.get_table(), cache_.get_capacity_pages());
+  return cache.get();
+}
+
 std::optional<PageVersion> PageReader::find_newest_version(PageId page) const {
   const auto shard = cache_.get_table().latch_shard(page);
   const PageEntry* const entry = shard->find(page);

@@ -4,6 +4,7 @@
 #include "writer/commit_pipeline.h"
 #include "writer/page_fetcher.h"
 #include "writer/page_pins.h"
+#include "writer/thread_page_cache.h"
 
 namespace quorate {
 
@@ -66,6 +67,16 @@ class PageReader {
   template <typename Visitor>
   auto visit_page(PageId page, Visitor visit) const {
     return cache_.visit_page(page, visit);
+  }
+
+  // See ThreadPageCache. A writer with one thread makes no copies.
+  [[nodiscard]] const CommittedPage* find_thread_copy(PageId page) {
+    ThreadPageCache* const cache = monitor_.is_shared() ? find_thread_cache() : nullptr;
+    return cache != nullptr ? cache->find_newest(page) : nullptr;
+  }
+  void record_shared_read(PageId page, const PageEntry& entry) {
+    ThreadPageCache* const cache = monitor_.is_shared() ? find_thread_cache() : nullptr;
+    if (cache != nullptr) cache->record_shared_read(page, entry);
   }
 
   // Returns the version of page at snapshot, if it has been superseded and is still cached.
@@ -142,6 +153,9 @@ class PageReader {
   std::shared_ptr<PageFetch> fetch_page(PageId page, const Snapshot& snapshot);
 
  private:
+  // Returns nullptr if the process has had more threads than thread_caches_ has elements.
+  [[nodiscard]] ThreadPageCache* find_thread_cache();
+
   [[nodiscard]] bool reads_published_state() const {
     return monitor_.is_shared() && !monitor_.is_held();
   }
@@ -159,6 +173,8 @@ class PageReader {
   const CommitPipeline& pipeline_;
   PageFetcher& fetcher_;
   const Host& host_;
+  // Each belongs to the thread with that index.
+  std::array<std::unique_ptr<ThreadPageCache>, 128> thread_caches_;
 
   // Copies from published_, whose cache line other threads write.
   alignas(64) const ReadState* last_published_state_ = nullptr;

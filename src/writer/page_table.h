@@ -46,6 +46,8 @@ struct PageEntry {
   std::uint16_t bytes = 0;
   // Whether `newest` is kept up to date. It has no image if the page is only pinned.
   bool has_version = false;
+  // A ThreadPageCache may have `newest`. Needs the latch even for reading.
+  mutable bool has_thread_copies = false;
   EvictionPolicy::Usage usage;
 
   // The writes among them form a chain of versions.
@@ -80,6 +82,32 @@ struct PageEntry {
 static_assert(sizeof(PageId) + sizeof(PageEntry) == kCacheLineBytes);
 
 // Has an entry for each page with a version or an undecided access.
-using PageTable = LatchedPageMap<PageEntry>;
+class PageTable : public LatchedPageMap<PageEntry> {
+ public:
+  using LatchedPageMap::LatchedPageMap;
+
+  // Changes when the copies of page, or of another page with a similar hash, become invalid.
+  // Thread-safe.
+  [[nodiscard]] std::uint64_t get_copy_generation(PageId page) const {
+    return copy_generations_[get_generation_index(page)];
+  }
+
+  // Call under the latch before entry gets an undecided write, or its image is replaced or dropped.
+  void invalidate_copies(PageId page, PageEntry& entry) {
+    if (std::exchange(entry.has_thread_copies, false))
+      ++copy_generations_[get_generation_index(page)];
+  }
+
+ private:
+  static constexpr unsigned kGenerationBits = 12;
+
+  static std::size_t get_generation_index(PageId page) {
+    return hash_page(page) >> (64 - kGenerationBits);
+  }
+
+  // Only pages that are rarely written have copies, so these cache lines stay shared.
+  std::vector<std::atomic<std::uint64_t>> copy_generations_ =
+      std::vector<std::atomic<std::uint64_t>>(std::size_t{1} << kGenerationBits);
+};
 
 }  // namespace quorate

@@ -24,7 +24,9 @@ void UndecidedPages::add(const AttemptRef& attempt) {
   ++change_count_;
   for (const PageAccess& access : attempt->pages) {
     const auto shard = pages_.latch_shard(access.page);
-    std::unique_ptr<UndecidedAccesses>& accesses = (*shard)[access.page].undecided_accesses;
+    PageEntry& entry = (*shard)[access.page];
+    if (access.kind == RecordKind::kWrite) pages_.invalidate_copies(access.page, entry);
+    std::unique_ptr<UndecidedAccesses>& accesses = entry.undecided_accesses;
     if (!accesses) accesses = std::make_unique<UndecidedAccesses>();
     accesses->push_back({.attempt = attempt,
                          .page = &access,
@@ -77,7 +79,7 @@ void UndecidedPages::replace_images(PageAccess& write, PageRef base_image, PageR
 void UndecidedPages::clear() {
   ++change_count_;
   ++removal_count_;
-  pages_.erase_if([](PageEntry& entry) {
+  pages_.erase_if([](PageId /*page*/, PageEntry& entry) {
     entry.undecided_accesses.reset();
     return !entry.has_version;
   });

@@ -4,6 +4,8 @@
 
 #include "page/redo.h"
 #include "tests/support/manual_event_loop.h"
+#include "writer/thread_page_cache.h"
+#include "writer/undecided_pages.h"
 
 namespace quorate {
 namespace {
@@ -39,6 +41,53 @@ TEST_F(PageCacheTest, RecordsAppliedDuringALoadReachTheLoadedPage) {
 
   EXPECT_EQ(cache_.find_newest(kPage)->image->get_entry_count(), 2);
   EXPECT_EQ(cache_.find_at(kPage, {.indexes = {1}}), nullptr);
+}
+
+class ThreadPageCacheTest : public PageCacheTest {
+ protected:
+  // Returns the version that a read of kPage finds in the thread's cache, after many reads.
+  std::optional<PageVersion> read_repeatedly() {
+    for (int count = 0; count < 10; ++count) {
+      cache_.visit_page(kPage,
+                        [&](const PageEntry& entry) { copies_.record_shared_read(kPage, entry); });
+    }
+    const CommittedPage* const copy = copies_.find_newest(kPage);
+    return copy != nullptr ? std::optional(copy->version) : std::nullopt;
+  }
+
+  ThreadPageCache copies_{cache_.get_table(), kCapacityPages};
+};
+
+TEST_F(ThreadPageCacheTest, CommitInvalidatesTheCopyAndLeavesItsImageUnchanged) {
+  load(kPage);
+  ASSERT_EQ(read_repeatedly(), 0);
+  const PageRef image = copies_.find_newest(kPage)->image;
+  EXPECT_NE(image, cache_.find_newest(kPage)->image);
+
+  commit(1);
+
+  EXPECT_EQ(copies_.find_newest(kPage), nullptr);
+  EXPECT_EQ(image->get_entry_count(), 0);
+  EXPECT_EQ(read_repeatedly(), 1);
+}
+
+TEST_F(ThreadPageCacheTest, ClearingTheSharedCacheInvalidatesTheCopy) {
+  load(kPage);
+  ASSERT_EQ(read_repeatedly(), 0);
+  cache_.clear();
+  EXPECT_EQ(read_repeatedly(), std::nullopt);
+}
+
+TEST_F(ThreadPageCacheTest, PageWithAnUndecidedWriteHasNoCopy) {
+  load(kPage);
+  ASSERT_EQ(read_repeatedly(), 0);
+  UndecidedPages undecided(cache_.get_table());
+  const auto attempt = std::make_shared<Attempt>(WriteSet{.pages = {{.page = kPage}}});
+
+  undecided.add(attempt);
+  EXPECT_EQ(read_repeatedly(), std::nullopt);
+  undecided.remove(*attempt);
+  EXPECT_EQ(read_repeatedly(), 0);
 }
 
 TEST_F(PageCacheTest, RedoThatDoesNotApplyDropsOnlyItsImage) {

@@ -54,7 +54,9 @@ void ReadView::move_to(SyncPointRef point) {
 }
 
 bool ReadView::has_version(PageRead read) {
-  if (reader_.find_newest_version(read.page) != read.version) return false;
+  const CommittedPage* const copy = reader_.find_thread_copy(read.page);
+  if ((copy != nullptr ? copy->version : reader_.find_newest_version(read.page)) != read.version)
+    return false;
   if (may_speculate_) leaf_reads_.push_back(read);
   return true;
 }
@@ -62,7 +64,10 @@ bool ReadView::has_version(PageRead read) {
 Result<void> ReadView::check_for_changes() {
   if (visibility_ == Visibility::kCommitted) return {};
   const MonitorScope lock = reader_.acquire_lock();
-  if (!reader_.has_changed_since(start_)) return {};
+  return reader_.has_changed_since(start_) ? leave_undecided_versions() : Result<void>();
+}
+
+Result<void> ReadView::leave_undecided_versions() {
   if (predecessors_.empty()) {
     visibility_ = Visibility::kCommitted;
     may_speculate_ = false;
@@ -133,13 +138,34 @@ std::optional<PageHandle> ReadView::find_committed_page(PageId page, const PageE
   return old ? std::optional(make_handle(page, std::move(*old))) : std::nullopt;
 }
 
-Result<PageHandle> ReadView::read_page(PageId page, TreeId used_tree) {
-  reader_.get_monitor().allow_preemption();
+std::optional<PageHandle> ReadView::find_thread_copy(PageId page) {
+  const CommittedPage* const copy = reader_.find_thread_copy(page);
+  if (copy == nullptr || !snapshot_->includes(copy->origin)) return std::nullopt;
+  // Otherwise a write that the view includes may have left the page.
+  const bool has_all_writes = visibility_ == Visibility::kCommitted
+                                  ? !included_commits_.has_writer_recovered()
+                                  : !has_lost_versions();
+  return has_all_writes ? std::optional(make_handle(page, *copy)) : std::nullopt;
+}
+
+Result<PageHandle> ReadView::read_shared_page(PageId page, TreeId used_tree) {
+  bool is_cached = false;
   std::optional<PageHandle> handle = reader_.visit_page(page, [&](const PageEntry& entry) {
+    is_cached = entry.newest.image != nullptr;
+    reader_.record_shared_read(page, entry);
     return visibility_ == Visibility::kCommitted ? find_committed_page(page, entry)
                                                  : find_unchanged_page(page, entry, used_tree);
   });
-  if (!handle) handle = TRY(read_changed_page(page));
+  if (handle) return std::move(*handle);
+  if (visibility_ == Visibility::kCommitted || !is_cached) return read_changed_page(page);
+  TRY(leave_undecided_versions());
+  return read_shared_page(page, used_tree);
+}
+
+Result<PageHandle> ReadView::read_page(PageId page, TreeId used_tree) {
+  reader_.get_monitor().allow_preemption();
+  std::optional<PageHandle> handle = find_thread_copy(page);
+  if (!handle) handle = TRY(read_shared_page(page, used_tree));
   if (may_speculate_ && handle->image->is_leaf()) leaf_reads_.push_back({page, handle->version});
   return std::move(*handle);
 }

@@ -24,8 +24,7 @@ enum class Visibility : std::uint8_t {
 // So when a read finds that its page has changed since, a view that has seen no undecided version
 // continues at its snapshot, and one that has must be restarted.
 //
-// A read takes the writer's lock only to wait for a page or a commit, and to leave the undecided
-// versions.
+// A read takes the writer's lock only to wait for a page or a commit.
 class ReadView final : public TreeReader {
  public:
   // While this exists, only the entry of one key is of interest. A read then passes over the
@@ -149,7 +148,11 @@ class ReadView final : public TreeReader {
   [[nodiscard]] const ReadState& get_start_state() const { return *start_.state; }
 
  private:
+  std::optional<PageHandle> find_thread_copy(PageId page);
+  Result<PageHandle> read_shared_page(PageId page, TreeId used_tree);
   Result<PageHandle> read_changed_page(PageId page);
+  // Requires that a page may have changed since the start.
+  Result<void> leave_undecided_versions();
   std::optional<PageHandle> find_unchanged_page(PageId page, const PageEntry& entry,
                                                 TreeId used_tree);
   [[nodiscard]] std::optional<PageHandle> find_committed_page(PageId page,
@@ -160,6 +163,7 @@ class ReadView final : public TreeReader {
 
   PageReader& reader_;
   ClientFiber& fiber_;
+
   OpenSnapshot start_;
   SyncPointRef sync_point_;
   const Snapshot* snapshot_ = &start_.state->snapshot;
