@@ -13,7 +13,7 @@ SUBLAYERS = {
     "cli": ["client", "cluster", "backup", "repository", "bench"],
     "sql": ["spill", "catalog", "parser", "plan", "binder", "planner", "evaluator", "table",
             "executor", "plan_cache", "copy", "ddl", "system", "settings", "context",
-            "foreign_key", "plpgsql", "builtins", "session"],
+            "foreign_key", "plpgsql", "replication", "builtins", "session"],
 }
 
 

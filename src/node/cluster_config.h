@@ -62,6 +62,7 @@ struct ClusterConfig {
   std::optional<std::uint32_t> disk_reserve_mb;
   std::optional<std::uint32_t> writer_work_mem_mb;
   std::optional<std::uint32_t> writer_queue_timeout_ms;
+  std::optional<std::uint32_t> max_slot_lag_mb;
   std::optional<std::filesystem::path> tls_directory;
   bool allows_plaintext = false;
   // A writer's id is its slot.

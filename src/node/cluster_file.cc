@@ -144,6 +144,7 @@ constexpr std::array kOptionalIntegers = {
     OptionalInteger{"disk_reserve_mb", &ClusterConfig::disk_reserve_mb, 100'000'000},
     OptionalInteger{"writer_work_mem_mb", &ClusterConfig::writer_work_mem_mb, kMaxCacheMb},
     OptionalInteger{"writer_queue_timeout_ms", &ClusterConfig::writer_queue_timeout_ms, 3'600'000},
+    OptionalInteger{"max_slot_lag_mb", &ClusterConfig::max_slot_lag_mb, 100'000'000},
 };
 
 Result<ClusterConfig> read_cluster(TableReader reader, const std::filesystem::path& directory) {

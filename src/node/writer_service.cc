@@ -1,3 +1,4 @@
+#include "base/checksum.h"
 #include "node/node_process.h"
 #include "node/sql_threads.h"
 #include "page/page_threading.h"
@@ -24,9 +25,13 @@ EngineOptions get_engine_options(const NodeEnvironment& environment) {
       config.writer_cache_mb.value_or(get_default_writer_cache_mb(1)));
   const std::chrono::seconds delay(config.replace_after_s.value_or(kDefaultReplaceAfterSeconds));
   const IoScheduler& scheduler = environment.loop.get_io_scheduler();
+  FeedOptions feed{.volume_id = std::uint64_t{compute_checksum(config.cluster_id)} << 32U};
+  if (config.max_slot_lag_mb)
+    feed.max_slot_lag_bytes = std::uint64_t{*config.max_slot_lag_mb} << 20U;
   return {.cache_bytes = cache_mb << 20U,
           .load_conditions = {.is_cpu_bound = [&scheduler] { return scheduler.is_cpu_bound(); }},
           .membership = {.replacement_delay = delay},
+          .feed = feed,
           .monitor = {.is_shared = get_thread_plan(environment).thread_count > 1}};
 }
 
@@ -98,6 +103,8 @@ class WriterService final : public NodeService {
                       .metrics = {{"connections", server_.get_connection_count()},
                                   {"epoch", status.epoch},
                                   {"cache_bytes", status.cache_bytes},
+                                  {"feed_bytes", status.feed.retained_bytes},
+                                  {"invalid_replication_slots", status.feed.invalid_slot_count},
                                   {"applied_entries", count_entries(status.applied)}},
                       .applied = status.applied,
                       .membership = engine_.get_placement().get_membership()};

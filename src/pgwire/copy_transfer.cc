@@ -61,6 +61,18 @@ void CopyTransfer::end_copy_out() {
   writer_.add_message(BackendType::kCopyDone);
 }
 
+Result<void> CopyTransfer::begin_copy_both() {
+  // The session still refers to the message that requested it.
+  reader_.pin_consumed_input();
+  add_copy_response(BackendType::kCopyBothResponse, ValueFormat::kText, 0);
+  return writer_.flush();
+}
+
+Result<bool> CopyTransfer::flush_and_poll() {
+  TRY(writer_.flush());
+  return reader_.poll_message(0);
+}
+
 void CopyTransfer::add_copy_response(BackendType type, ValueFormat format,
                                      std::size_t column_count) {
   writer_.add_message(type, [&](std::string& output) {

@@ -27,6 +27,9 @@ class CopyTransfer final : public CopyChannel {
   Result<void> write_chunk(std::string_view chunk) override;
   void end_copy_out() override;
 
+  Result<void> begin_copy_both() override;
+  Result<bool> flush_and_poll() override;
+
   // Returns what has happened since the last call.
   CopyInState take_copy_in_state() { return std::exchange(state_, CopyInState::kNotEntered); }
 

@@ -59,8 +59,11 @@ Result<void> apply_parameter(std::string_view name, std::string_view value,
     options.settings.insert(options.settings.begin(), settings.begin(), settings.end());
   } else if (name != "replication") {
     options.settings.push_back({.name = std::string(name), .value = std::string(value)});
+  } else if (value == "database") {
+    options.is_replication = true;
   } else if (value != "false" && value != "off" && value != "no" && value != "0") {
-    return make_error(ErrorCode::kFeatureNotSupported, "replication connections are not supported");
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      "physical replication is not supported: use replication=database");
   }
   return {};
 }

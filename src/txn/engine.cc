@@ -12,6 +12,7 @@ Engine::Engine(const Topology& topology, Slot slot, EngineOptions options, Event
       shard_compactor_(services_, options.merge_delay),
       membership_controller_(services_, options.membership) {
   services_.limits = options.limits;
+  services_.feed.options = options.feed;
   writer_.get_batch_timer().set_load_conditions(std::move(options.load_conditions));
 }
 
@@ -20,6 +21,7 @@ void Engine::start() {
   writer_.start();
   maintainer_.start();
   shard_compactor_.start();
+  feed_maintainer_.start();
   membership_controller_.start();
 }
 
@@ -29,7 +31,8 @@ EngineStatus Engine::get_status() const {
           .epoch = writer_.get_epoch(),
           .cache_bytes = writer_.get_reader().get_cache_bytes(),
           .applied = writer_.get_applier().get_snapshot(),
-          .commit_obstacle = find_commit_obstacle()};
+          .commit_obstacle = find_commit_obstacle(),
+          .feed = feed_maintainer_.get_status()};
 }
 
 std::optional<std::string> Engine::find_commit_obstacle() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "txn/feed/feed_maintainer.h"
 #include "txn/maintenance/membership_controller.h"
 #include "txn/maintenance/shard_compactor.h"
 #include "txn/maintenance/tree_maintainer.h"
@@ -18,6 +19,7 @@ struct EngineOptions {
   BatchTimer::LoadConditions load_conditions;
   TransactionLimits limits;
   MembershipOptions membership;
+  FeedOptions feed;
   Monitor::Options monitor;
 };
 
@@ -28,6 +30,7 @@ struct EngineStatus {
   Snapshot applied;
   // Why commits would fail now, if they would.
   std::optional<std::string> commit_obstacle;
+  FeedStatus feed;
 };
 
 // A writer process below SQL: transactions over the page-level writer. Only the functions of
@@ -69,8 +72,10 @@ class Engine final : public TransactionManager, private Writer::Observer {
   void handle(NodeId sender, MemberStatus status) override {
     storage_monitor_.record_status(sender, status);
     if (status.has_lagging_peer) services_.spills.record_replica_lag();
-    if (status.free_space == FreeSpace::kBelowReserve)
+    if (status.free_space == FreeSpace::kBelowReserve) {
       writer_.expire_snapshots(guaranteed_snapshot_age_);
+      feed_maintainer_.record_low_disk_space();
+    }
     membership_controller_.handle(sender, std::move(status));
   }
   void handle(NodeId /*sender*/, const SnapshotHold& /*hold*/) override {
@@ -86,6 +91,7 @@ class Engine final : public TransactionManager, private Writer::Observer {
   // Last, so that their fibers are unwound first.
   TreeMaintainer maintainer_;
   ShardCompactor shard_compactor_;
+  FeedMaintainer feed_maintainer_{services_};
   MembershipController membership_controller_;
 };
 

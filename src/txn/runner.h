@@ -160,6 +160,8 @@ class Runner final : public TransactionRunner, private RowTransaction::LookupObs
     bool is_loss = false;
     // A SKIP LOCKED search has missed a row.
     bool is_lost_search = false;
+    // It is kRestarted, and the next execution must not see its undecided predecessors (G2).
+    bool awaits_predecessors = false;
 
     // Returns blocked_pages, or the page of a conflict. Empty after any other abort.
     [[nodiscard]] std::vector<PageId> get_lost_pages() const;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "txn/feed/lane_appender.h"
 #include "txn/runner.h"
 
 namespace quorate {
@@ -41,6 +42,11 @@ Result<Runner::Outcome> Runner::try_commit(PreparedAttempt& prepared, RetryState
     if (!outcome) outcome = try_submit(prepared, retry_state);
     return !outcome;
   });
+  if (outcome && outcome->awaits_predecessors) {
+    PROBE("feed.waited_for_speculation");
+    writer_.get_monitor().hold();
+    TRY(wait_for_predecessors(attempt.predecessors));
+  }
   if (outcome) return std::move(*outcome);
 
   outcome = TRY(finish_commit(prepared.attempt, predecessors));
@@ -74,6 +80,10 @@ std::optional<Runner::Outcome> Runner::try_submit(PreparedAttempt& prepared,
   if (prepared.abort_cause)
     return refuse({.kind = kAborted, .reason = {.cause = *prepared.abort_cause}});
 
+  CHECK(write_set.has_change_record == (prepared.lane != nullptr),
+        "G2: a record needs an order key");
+  if (prepared.lane && may_follow_speculation(services_, write_set))
+    return refuse({.kind = kRestarted, .awaits_predecessors = true});
   CHECK(retry_state.priority != 0);
   write_set.priority = retry_state.priority;
   if (!ticket || !ticket->has_timed_out() || services_.scheduler.has_held_page(write_set)) {
@@ -83,6 +93,7 @@ std::optional<Runner::Outcome> Runner::try_submit(PreparedAttempt& prepared,
 
   if (retry_state.follows_cascade) write_set.priority -= kCascadeSeniority;
   write_set.is_urgent = ticket && ticket->is_contended();
+  if (prepared.lane) assign_order_key(services_, *prepared.lane, write_set);
   writer_.get_pipeline().try_submit(prepared.attempt);
   prepared.pins.release_pages();
   if (ticket && !retry_state.reserved_pages.empty() &&

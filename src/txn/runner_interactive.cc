@@ -243,6 +243,7 @@ Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, RetrySt
   TRY(run_without_expiry(retry_state.ticket.get(), [&] { return transaction.finish_execution(); }));
   if (!transaction.has_buffered_work()) {
     PageTransaction& pages = transaction.get_pages();
+    pages.set_change_record(transaction.get_change_record());
     if (!pages.has_pages() && !pages.is_long() && !transaction.get_changed_leaf()) return Outcome();
     writer_.get_monitor().hold();
     if (pages.has_pages()) TRY(exclude_validations(retry_state));
@@ -305,6 +306,7 @@ Result<Runner::Outcome> Runner::commit_pages(PreparedAttempt prepared, RetryStat
                                              std::uint32_t max_retries) {
   const std::vector<Separator> splits = prepared.splits;
   const PagePins pins = std::move(prepared.pins);
+  const auto lane = prepared.lane;
   // An aborted attempt forgets them, but its pages still build on theirs (W3).
   const auto predecessors = prepared.attempt->predecessors;
   const auto skip_check = [] { return std::optional<Outcome>(); };
@@ -326,7 +328,8 @@ Result<Runner::Outcome> Runner::commit_pages(PreparedAttempt prepared, RetryStat
     TRY(fiber_.wait_until_available());
     PreparedAttempt repeated{.attempt = std::move(attempt),
                              .pins = writer_.get_reader().create_pins(),
-                             .splits = splits};
+                             .splits = splits,
+                             .lane = lane};
     outcome = TRY(try_commit(repeated, retry_state, skip_check));
   }
   return outcome;

@@ -3,27 +3,13 @@
 #include "btree/search.h"
 #include "btree/tree_cursor.h"
 #include "txn/rows/row_transaction.h"
+#include "txn/transaction_internals.h"
 
 namespace quorate {
 namespace {
 
 constexpr std::size_t kMinBulkWriteCount = 512;
 constexpr int kSuspendedPassCount = 10;
-
-PageTransaction& get_page_transaction(Transaction& transaction) {
-  if (auto* const pages = dynamic_cast<PageTransaction*>(&transaction)) return *pages;
-  if (auto* const rows = dynamic_cast<RowTransaction*>(&transaction)) return rows->get_pages();
-  return get_page_transaction(dynamic_cast<TransactionWrapper&>(transaction).get_target());
-}
-
-Result<bool> read_snapshot(Transaction& transaction,
-                           absl::FunctionRef<Result<bool>(ReadView&)> read_view) {
-  const auto read_target = [&](Transaction& target) {
-    return read_view(get_page_transaction(target).get_view());
-  };
-  auto* const wrapper = dynamic_cast<TransactionWrapper*>(&transaction);
-  return wrapper != nullptr ? wrapper->call_with_target(read_target) : read_target(transaction);
-}
 
 }  // namespace
 
@@ -93,7 +79,7 @@ std::vector<TreeId> ShardedTreeRegistry::begin_pass() {
 }
 
 ShardedTreeRegistry& get_sharded_trees(Transaction& transaction) {
-  return get_page_transaction(transaction).get_freshness().get_services().sharded_trees;
+  return get_services(transaction).sharded_trees;
 }
 
 bool is_bulk_transaction(Transaction& transaction) {

@@ -15,6 +15,7 @@
 
 namespace quorate {
 
+struct ChangeRecord;
 struct OpenSnapshot;
 struct TreeSize;
 
@@ -234,6 +235,10 @@ class Transaction {
   // Declares that nothing refers to tree once this transaction commits. Its pages are then freed in
   // the background. Implies mark_schema_change.
   virtual Result<void> drop_tree(TreeId tree) = 0;
+
+  // Makes the commit append record to the change feed (txn/feed/feed_format.h). Call at most once,
+  // after the last rollback to a savepoint.
+  virtual void set_change_record(std::shared_ptr<const ChangeRecord> record) = 0;
 
   // A savepoint stays valid after a rollback to it. Cursors opened after it do not.
   virtual SavepointId create_savepoint() = 0;

@@ -41,6 +41,9 @@ struct TransactionOptions {
   bool continues_transaction = false;
   // It is one query that cannot lose. It leaves a loser's reservation to the next transaction.
   bool is_single_query = false;
+  // Replaces the writer's newest snapshot, for a transaction that only reads. It is a result of
+  // Transaction::export_snapshot on any thread of this writer.
+  const OpenSnapshot* imported_snapshot = nullptr;
 };
 
 // Runs the transactions of one client, one at a time, on the calling fiber. Failures:

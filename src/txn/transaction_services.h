@@ -4,6 +4,7 @@
 #include "txn/contention/contention_scheduler.h"
 #include "txn/contention/lost_searches.h"
 #include "txn/contention/recent_losses.h"
+#include "txn/feed/feed_state.h"
 #include "txn/maintenance/merge_scheduler.h"
 #include "txn/pages/spill_registry.h"
 #include "txn/pages/stamp_generator.h"
@@ -39,6 +40,7 @@ struct TransactionServices {
   ConflictTracker conflicts;
   StampGenerator stamps;
   ShardedTreeRegistry sharded_trees;
+  FeedState feed;
   // See LockGuards::make_unique_value.
   std::atomic<std::uint64_t> guard_value_count = 0;
 };

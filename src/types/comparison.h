@@ -19,7 +19,7 @@ namespace quorate {
 // Orders values as ORDER BY does under the "C" collation. NULL equals NULL and sorts last.
 [[nodiscard]] inline std::weak_ordering compare_values(TypeId type, const Value& left,
                                                        const Value& right) {
-  if (left.is_integer() && right.is_integer() && type != TypeId::kXid8) {
+  if (left.is_integer() && right.is_integer() && type != TypeId::kXid8 && type != TypeId::kLsn) {
     return left.get_integer() <=> right.get_integer();
   }
   return compare_any_values(type, left, right);

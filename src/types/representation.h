@@ -39,6 +39,7 @@ enum class Representation : std::uint8_t {
     case kTimestampTz:
       return Representation::kInteger;
     case kXid8:
+    case kLsn:
       return Representation::kUnsignedInteger;
     case kFloat4:
     case kFloat8:

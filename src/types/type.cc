@@ -60,6 +60,7 @@ constexpr auto kDeclarations = std::to_array<TypeDeclaration>({
     {kVoid, "void", "void", TypeCategory::kPseudo, 4},
     {TypeId{2279}, "trigger", "trigger", TypeCategory::kPseudo, 4},
     {kUuid, "uuid", "uuid", TypeCategory::kUser, 16, 2951},
+    {kLsn, "pg_lsn", "pg_lsn", TypeCategory::kUser, 8, 3221},
     {kJsonb, "jsonb", "jsonb", TypeCategory::kUser, -1, 3807},
     {kRegnamespace, "regnamespace", "regnamespace", TypeCategory::kNumeric, 4, 4090},
     {kXid8, "xid8", "xid8", TypeCategory::kUser, 8, 271},
@@ -81,7 +82,7 @@ constexpr const char* kUnsupportedTypeNames =
     "anyrange box cid circle cstring datemultirange daterange event_trigger fdw_handler "
     "gtsvector index_am_handler int4multirange int4range int8multirange int8range internal "
     "jsonpath language_handler line lseg macaddr macaddr8 money nummultirange numrange path "
-    "pg_brin_bloom_summary pg_brin_minmax_multi_summary pg_ddl_command pg_dependencies pg_lsn "
+    "pg_brin_bloom_summary pg_brin_minmax_multi_summary pg_ddl_command pg_dependencies "
     "pg_mcv_list pg_ndistinct pg_node_tree pg_snapshot point polygon refcursor "
     "regcollation regconfig regdictionary regoper regoperator regrole "
     "table_am_handler tid timetz trigger tsm_handler tsmultirange tsquery tsrange tstzmultirange "

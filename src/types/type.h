@@ -51,6 +51,7 @@ enum class TypeId : std::uint32_t {  // NOLINT(performance-enum-size): user type
   kRecord = 2249,  // A row without a named type.
   kVoid = 2278,
   kUuid = 2950,
+  kLsn = 3220,
   kJsonb = 3802,
   kRegnamespace = 4089,
   kXid8 = 5069,

@@ -12,6 +12,7 @@
 #include "types/formats/fixed_width_format.h"
 #include "types/formats/float_format.h"
 #include "types/formats/integer_format.h"
+#include "types/formats/lsn_format.h"
 #include "types/formats/network_format.h"
 #include "types/formats/record_format.h"
 #include "types/json/json_format.h"
@@ -100,6 +101,8 @@ Result<Value> parse_valid_text(Type type, std::string_view text, const Evaluatio
     case kBit:
     case kVarbit:
       return Value::from_string(TRY(parse_bits(text)));
+    case kLsn:
+      return Value::from_integer(static_cast<std::int64_t>(TRY(parse_lsn(text))));
     case kUuid:
       return Value::from_string(TRY(parse_uuid(text)));
     case kDate:
@@ -223,6 +226,9 @@ Result<void> append_text(TypeId type, const Value& value, const EvaluationContex
     case kInet:
     case kCidr:
       output += format_network(type, value.get_string());
+      break;
+    case kLsn:
+      output += format_lsn(static_cast<std::uint64_t>(value.get_integer()));
       break;
     case kUuid:
       append_uuid(value.get_string(), output);

@@ -93,7 +93,7 @@ void VoteRound::enqueue_records(VoteTracker& tracker) {
     const std::vector<NodeId>& nodes = placement.get_node_classes()[index];
     AttemptRecords part{.sequence = attempt.get_sequence(),
                         .priority = attempt.priority,
-                        .is_hidden = attempt.is_hidden};
+                        .is_hidden = attempt.is_hidden || attempt.has_change_record};
     for (const PageAccess& access : attempt.pages) {
       if (placement.stores_page(nodes.front(), access.page)) {
         part.records.push_back(access.to_record());

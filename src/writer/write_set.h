@@ -82,6 +82,8 @@ struct WriteSet {
   std::vector<TreeId> altered_trees;
   // No transaction may read its pages before it commits.
   bool is_hidden = false;
+  // No rival may speculate on its pages, because the rival's own change record would have to wait.
+  bool has_change_record = false;
   // It writes only pages that nothing refers to yet. See streamed_entry.h.
   bool is_spill = false;
   // Other writers are probably waiting for it, so its messages are not held back for batching.

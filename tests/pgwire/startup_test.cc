@@ -51,7 +51,7 @@ TEST(StartupTest, RejectsInvalidParameters) {
       {extend_parameters({{"options", "-x"}}), "42601"},
       {extend_parameters({{"options", "-c name"}}), "42601"},
       {extend_parameters({{"no_such_setting", "1"}}), "42704"},
-      {extend_parameters({{"replication", "database"}}), "0A000"},
+      {extend_parameters({{"replication", "true"}}), "0A000"},
       {extend_parameters({{"application_name", "\xFF"}}), "22021"}};
   for (const auto& [parameters, sqlstate] : cases) {
     TestClient client = server.open_socket();

@@ -36,9 +36,15 @@ struct Arguments {
   bool runs_locks = false;
   bool runs_mixed = false;
   bool runs_chains = false;
+  bool follows_feed = false;
 
   [[nodiscard]] Result<RunSummary> run_workload(std::uint64_t seed) const {
     if (runs_chains) return run_chain_seed(seed, prints_trace);
+    if (follows_feed) {
+      SqlWorkload workload = seed % 2 == 0 ? get_mixed_workload() : get_plpgsql_workload();
+      workload.follows_change_feed = true;
+      return run_sql_seed(seed, prints_trace, workload);
+    }
     if (runs_mixed) return run_sql_seed(seed, prints_trace, get_mixed_workload());
     if (!runs_sql && !runs_locks) return run_seed(seed, prints_trace);
     return run_sql_seed(seed, prints_trace,
@@ -188,6 +194,8 @@ int main(int argc, char** argv) {
   app.add_flag("--locks", arguments.runs_locks, "Run the SQL workload of named locks");
   app.add_flag("--mixed", arguments.runs_mixed,
                "Run the SQL workload with savepoints, queues, migrations and random limits");
+  app.add_flag("--feed", arguments.follows_feed,
+               "Run the SQL or the mixed workload, and follow its change feed");
   app.add_flag("--chains", arguments.runs_chains,
                "Run bursts of key-value transactions that share leaves, but rarely keys");
   app.add_flag("--trace", arguments.prints_trace,

@@ -18,7 +18,7 @@ std::span<const TypeId> get_sampled_types() {
       kBool,      kInt2,      kInt4, kInt8,      kNumeric,     kFloat4,   kFloat8, kText,
       kVarchar,   kBpchar,    kName, kChar,      kBytea,       kUuid,     kOid,    kXid8,
       kRegtype,   kDate,      kTime, kTimestamp, kTimestampTz, kInterval, kJson,   kJsonb,
-      kInt4Array, kTextArray, kInet, kCidr,      kBit,         kVarbit};
+      kInt4Array, kTextArray, kInet, kCidr,      kBit,         kVarbit,   kLsn};
   return kTypes;
 }
 
@@ -38,6 +38,8 @@ std::vector<std::string> get_number_boundaries(TypeId type) {
       return {"0", "23", "4294967295", "-1"};
     case kXid8:
       return {"0", "7", "18446744073709551615"};
+    case kLsn:
+      return {"0/0", "0/1", "16/b374D848", "80000000/0", "FFFFFFFF/FFFFFFFF"};
     case kRegtype:
       return {"integer", "int8", "character varying", "text[]", "_bool", "25", "-", "\"char\""};
     case kNumeric:

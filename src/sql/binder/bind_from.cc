@@ -183,7 +183,7 @@ class FromBinder {
     const auto* first_call = std::get_if<ast::FunctionCall>(&function.calls[0].node);
     if (function.calls.size() == 1 && !function.has_ordinality &&
         (first_call == nullptr || first_call->is_procedure ||
-         (!is_set_function_name(first_call->name.name) &&
+         (!is_built_in_set_function(state_, first_call->name.name) &&
           !may_call_set_routine(state_, *first_call)))) {
       BoundQuery query{.root = plan::make_single_row(), .first_slot = first_slot};
       query.columns.push_back({table.name, TRY(bind_expression(clause, function.calls[0]))});
@@ -226,7 +226,7 @@ class FromBinder {
   static Result<void> append_set_functions(const Clause& clause, const ast::Expression& expression,
                                            std::vector<plan::SetFunctionCall>& calls) {
     const auto* call = std::get_if<ast::FunctionCall>(&expression.node);
-    if (call == nullptr || (!is_set_function_name(call->name.name) &&
+    if (call == nullptr || (!is_built_in_set_function(clause.state, call->name.name) &&
                             list_candidate_routines(clause.state, *call).empty())) {
       return make_unsupported_error("a scalar function in ROWS FROM or with ORDINALITY");
     }

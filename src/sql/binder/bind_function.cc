@@ -105,6 +105,18 @@ Result<Expression> make_system_call(StatementState& state,
                     .operands = std::move(arguments)};
 }
 
+// Replaces the arguments of call by one plan::SystemCall, and adds its columns.
+Result<void> bind_system_set_function(StatementState& state, plan::SetFunctionCall& call) {
+  Expression system_call = TRY(
+      make_system_call(state, state.context.catalog->get_system_objects().find_functions(call.name),
+                       std::exchange(call.arguments, {})));
+  for (const RecordField& field : system_call.get_if<plan::SystemCall>()->function->output_fields) {
+    call.function.columns.push_back({field.name, field.type.id});
+  }
+  call.arguments.push_back(std::move(system_call));
+  return {};
+}
+
 Result<Expression> make_scalar_call(StatementState& state, const std::string& name,
                                     std::vector<Expression> arguments) {
   if (const std::optional<TypeId> type = find_time_keyword_type(name); type && arguments.empty()) {
@@ -279,10 +291,10 @@ Failure make_set_function_error(const Clause& clause) {
 Type get_column_type(const plan::SetFunctionCall& call, std::size_t column_index) {
   if (call.function.create_generator != nullptr) return {call.function.columns[column_index].type};
   const Expression& routine_call = call.arguments.front();
-  const std::optional<RoutineCall>& routine =
-      routine_call.get_if<plan::SystemCall>()->function->routine;
-  return routine && !routine->output_fields.empty() ? routine->output_fields[column_index].type
-                                                    : routine_call.type;
+  const SystemFunction& function = *routine_call.get_if<plan::SystemCall>()->function;
+  const std::vector<RecordField>& fields =
+      function.routine ? function.routine->output_fields : function.output_fields;
+  return fields.empty() ? routine_call.type : fields[column_index].type;
 }
 
 std::vector<ScopeColumn> add_set_function(const Clause& clause, plan::SetFunctionCall call,
@@ -367,6 +379,12 @@ Result<plan::AggregateCall> bind_aggregate_call(const Clause& clause, const ast:
   return result;
 }
 
+bool is_built_in_set_function(const StatementState& state, std::string_view name) {
+  if (is_set_function_name(name)) return true;
+  const auto functions = state.context.catalog->get_system_objects().find_functions(name);
+  return !functions.empty() && functions.front().append_rows;
+}
+
 Result<plan::SetFunctionCall> bind_set_function(const Clause& clause, const ast::FunctionCall& call,
                                                 std::span<const ast::Expression> arguments) {
   TRY(check_plain_call(call));
@@ -380,9 +398,13 @@ Result<plan::SetFunctionCall> bind_set_function(const Clause& clause, const ast:
   TRY(check_built_in_call(clause.state, call));
   plan::SetFunctionCall result{.name = call.name.name,
                                .arguments = TRY(bind_expressions(clause, arguments))};
-  result.function = TRY(resolve_set_function(result.name, get_type_ids(result.arguments)));
-  TRY(coerce_arguments(clause.state, result.arguments, result.function.argument_types));
-  apply_collation(derive_collation(result.arguments), result.function);
+  if (is_set_function_name(result.name)) {
+    result.function = TRY(resolve_set_function(result.name, get_type_ids(result.arguments)));
+    TRY(coerce_arguments(clause.state, result.arguments, result.function.argument_types));
+    apply_collation(derive_collation(result.arguments), result.function);
+  } else {
+    TRY(bind_system_set_function(clause.state, result));
+  }
   result.first_slot = clause.state.allocate_slots(result.function.columns.size());
   return result;
 }
@@ -430,7 +452,7 @@ Result<Expression> bind_function_call(const Clause& clause, const ast::FunctionC
   if (is_window_function_name(name)) {
     return make_error(ErrorCode::kWrongObjectType, "window function {} requires OVER", name);
   }
-  if (is_set_function_name(name))
+  if (is_built_in_set_function(clause.state, name))
     return make_row_value(clause.state, TRY(extract_set_function(clause, call, arguments)));
   Expression result =
       TRY(make_scalar_call(clause.state, name, TRY(bind_expressions(clause, arguments))));

@@ -33,4 +33,7 @@ Result<void> bind_sort_items(const Clause& clause, std::span<const ast::SortItem
 // Binds an expression whose values are sorted or grouped.
 Result<Expression> bind_key(const Clause& clause, const ast::Expression& expression);
 
+// Returns whether name is that of a function of types/ or of SystemObjects that returns a set.
+[[nodiscard]] bool is_built_in_set_function(const StatementState& state, std::string_view name);
+
 }  // namespace quorate::binder

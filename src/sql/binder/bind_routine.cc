@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/binder/bind_comparison.h"
+#include "sql/binder/bind_function.h"
 #include "sql/binder/bind_record.h"
 #include "sql/binder/bind_window.h"
 #include "sql/binder/coercion.h"
@@ -256,7 +257,8 @@ std::vector<const RoutineSchema*> list_candidate_routines(const StatementState& 
   std::vector<const RoutineSchema*> routines =
       state.context.catalog->list_routines(schema, name, state.context.get_search_path());
   if (!routines.empty() && schema.empty() && !call.is_procedure &&
-      (is_aggregate_name(name) || is_window_function_name(name) || is_set_function_name(name))) {
+      (is_aggregate_name(name) || is_window_function_name(name) ||
+       is_built_in_set_function(state, name))) {
     routines.clear();
   }
   return routines;

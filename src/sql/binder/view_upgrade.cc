@@ -83,9 +83,10 @@ constexpr auto kAddedColumns =
                                      "pg_trigger.tgdeferrable",
                                      "pg_trigger.tginitdeferred",
                                      "pg_trigger.tgnargs",
-                                     "pg_trigger.tgtype"});
+                                     "pg_trigger.tgtype",
+                                     "pg_class.relnatts"});
 // How many of them catalog version 4 never had.
-constexpr std::size_t kVersion5ColumnCount = 35;
+constexpr std::size_t kVersion5ColumnCount = 36;
 
 Result<std::vector<ResultColumn>> bind_columns(StatementContext& context, std::string_view sql,
                                                const ViewSchema& view, BindingTrace& trace) {

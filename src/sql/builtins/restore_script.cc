@@ -7,6 +7,7 @@
 #include <set>
 
 #include "sql/binder/view_upgrade.h"
+#include "sql/builtins/publication_script.h"
 #include "sql/builtins/restore_order.h"
 #include "sql/catalog/column_collation.h"
 #include "sql/catalog/database_locale.h"
@@ -39,8 +40,9 @@ std::string format_sequence_options(const Catalog& catalog, const SequenceSchema
 }
 
 std::string format_role(const RoleSchema& role) {
-  return fmt::format("CREATE ROLE {} {}LOGIN {}SUPERUSER PASSWORD {}", quote_identifier(role.name),
-                     role.can_log_in ? "" : "NO", role.is_superuser ? "" : "NO",
+  return fmt::format("CREATE ROLE {} {}LOGIN {}SUPERUSER{} PASSWORD {}",
+                     quote_identifier(role.name), role.can_log_in ? "" : "NO",
+                     role.is_superuser ? "" : "NO", role.can_replicate ? " REPLICATION" : "",
                      role.verifier ? quote_literal(format_scram_verifier(*role.verifier)) : "NULL");
 }
 
@@ -88,6 +90,8 @@ class ScriptBuilder {
     add_steps(domain_validations_);
     stage_ = "comments";
     add_comments();
+    stage_ = "publications";
+    add_steps(format_publications(catalog_));
     stage_ = "settings";
     add_settings(0, "ALL");
     // The target has no other role yet than its own superuser.

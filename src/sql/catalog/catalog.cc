@@ -136,6 +136,7 @@ void Catalog::update_lookup_maps(const CatalogObject& object, bool is_insertion)
                  },
                  [&](const RoutineSchema& routine) { update_routine_list(routine, is_insertion); },
                  [](const ExtensionSchema& /*extension*/) {},
+                 [](const PublicationSchema& /*publication*/) {},
                  [&](const ObjectOption& option) {
                    update_list(options_by_owner_, option.owner, &option, is_insertion);
                  },

@@ -24,8 +24,9 @@
 
 namespace quorate {
 
-using CatalogObject = std::variant<TableSchema, ViewSchema, SequenceSchema, RoleSchema, TypeSchema,
-                                   ObjectOption, NamespaceSchema, ExtensionSchema, RoutineSchema>;
+using CatalogObject =
+    std::variant<TableSchema, ViewSchema, SequenceSchema, RoleSchema, TypeSchema, ObjectOption,
+                 NamespaceSchema, ExtensionSchema, RoutineSchema, PublicationSchema>;
 
 [[nodiscard]] ObjectId get_object_id(const CatalogObject& object);
 [[nodiscard]] std::string_view get_object_name(const CatalogObject& object);

@@ -179,6 +179,14 @@ Result<CatalogObject> decode_catalog_object(std::string_view encoding) {
   return RecordDecoder(encoding).decode_record<CatalogObject>();
 }
 
+std::string encode_published_table(const PublishedTable& table) {
+  return encode_record(table);
+}
+
+Result<PublishedTable> decode_published_table(std::string_view encoding) {
+  return RecordDecoder(encoding).decode_record<PublishedTable>();
+}
+
 std::string encode_proposals(const std::vector<StoredProposal>& proposals) {
   return encode_record(proposals);
 }

@@ -22,6 +22,9 @@ namespace quorate {
 [[nodiscard]] std::string encode_catalog_object(const CatalogObject& object);
 Result<CatalogObject> decode_catalog_object(std::string_view encoding);
 
+[[nodiscard]] std::string encode_published_table(const PublishedTable& table);
+Result<PublishedTable> decode_published_table(std::string_view encoding);
+
 [[nodiscard]] std::string encode_proposals(const std::vector<StoredProposal>& proposals);
 Result<std::vector<StoredProposal>> decode_proposals(std::string_view encoding);
 

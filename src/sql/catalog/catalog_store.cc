@@ -137,6 +137,16 @@ Result<std::optional<Catalog::ObjectMap>> read_catalog_changes(Transaction& tran
   return objects;
 }
 
+Result<PublishedTable> read_published_table(Transaction& transaction, ObjectId id) {
+  return decode_published_table(
+      TRY(read_chunks(transaction, kPublishedTableTree, id, ReadMode::kUntracked)));
+}
+
+Result<void> write_published_table(Transaction& transaction, ObjectId id,
+                                   const PublishedTable& table) {
+  return write_chunks(transaction, kPublishedTableTree, id, encode_published_table(table));
+}
+
 Result<std::vector<StoredProposal>> read_proposals(Transaction& transaction) {
   // A transaction must not conflict with the publication of its own proposal.
   const std::string encoding =

@@ -10,6 +10,7 @@
 
 #include "base/result.h"
 #include "sql/catalog/catalog.h"
+#include "sql/catalog/published_table.h"
 #include "txn/transaction.h"
 
 namespace quorate {
@@ -48,6 +49,11 @@ Result<void> record_catalog_change(Transaction& transaction, std::uint64_t chang
 Result<std::optional<Catalog::ObjectMap>> read_catalog_changes(Transaction& transaction,
                                                                std::uint64_t old_change_count,
                                                                std::uint64_t change_count);
+
+// kPublishedTableTree holds each in chunks, as an object would be. None is changed or erased.
+Result<PublishedTable> read_published_table(Transaction& transaction, ObjectId id);
+Result<void> write_published_table(Transaction& transaction, ObjectId id,
+                                   const PublishedTable& table);
 
 // kProposalTree holds one list of these, in chunks as an object with id 0 would be.
 struct StoredProposal {

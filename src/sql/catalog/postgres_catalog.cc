@@ -15,8 +15,8 @@ namespace {
 constexpr const char* kTableNames = R"(
 pg_aggregate pg_authid pg_available_extension_versions pg_backend_memory_contexts pg_config
 pg_file_settings pg_group pg_hba_file_rules pg_ident_file_mappings pg_largeobject pg_parameter_acl
-pg_prepared_statements pg_publication_tables pg_replication_origin
-pg_replication_origin_status pg_replication_slots pg_rules pg_seclabel pg_shadow
+pg_prepared_statements pg_replication_origin
+pg_replication_origin_status pg_rules pg_seclabel pg_shadow
 pg_shdepend pg_shdescription pg_shmem_allocations pg_subscription_rel pg_timezone_abbrevs
 pg_timezone_names pg_ts_config_map pg_user_mapping pg_user_mappings
 )";
@@ -38,7 +38,7 @@ numeric_precision_radix numeric_scale objname objnamespace objtype opcfamily opc
 oprcanhash oprcanmerge oprcom oprjoin oprnegate oprrest oprresult partattrs partcollation partdefid
 partexprs partnatts pending_restart proallargtypes proargdefaults proargmodes proargnames probin
 proconfig procost proisstrict proleakproof pronargdefaults proparallel proretset prorows prosecdef
-prosqlbody prosupport protrftypes provariadic provolatile reference_generation relfilenode relnatts
+prosqlbody prosupport protrftypes provariadic provolatile reference_generation relfilenode
 relrewrite reset_val rngcanonical rngcollation rngsubdiff rngsubopc rolpassword rowsecurity
 schema_owner scope_catalog scope_name scope_schema self_referencing_column_name short_desc
 sourcefile sourceline spcacl spcoptions spcowner sql_path stxexprs stxkeys subenabled subskiplsn

@@ -45,6 +45,7 @@ struct RoleSchema {
   std::optional<ScramVerifier> verifier;
   // Sorted. A grant on a dropped relation means nothing, because ids are never reused.
   std::vector<Grant> grants;
+  bool can_replicate = false;
 };
 
 }  // namespace quorate

@@ -3,6 +3,7 @@
 // The definitions of database objects. These structs are also the stored catalog format:
 // catalog_codec.h says how they may change.
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -178,6 +179,25 @@ struct TriggerSchema {
   [[nodiscard]] bool has_event(TriggerEvent event) const;
 };
 
+// The columns by which the change feed identifies the old row of an update or a deletion.
+enum class ReplicaIdentity : std::uint8_t { kPrimaryKey, kNothing, kFull, kIndex };
+// The letter of each in pg_class.relreplident.
+inline constexpr std::string_view kReplicaIdentityCodes = "dnfi";
+
+inline constexpr std::array kPublishableEvents = {TriggerEvent::kInsert, TriggerEvent::kUpdate,
+                                                  TriggerEvent::kDelete, TriggerEvent::kTruncate};
+
+// The kinds of changes that a publication includes.
+struct PublishedEvents {
+  // One bit for each TriggerEvent.
+  std::uint8_t bits = 0;
+
+  void add_event(TriggerEvent event) { bits |= 1U << static_cast<unsigned>(event); }
+  [[nodiscard]] bool has_event(TriggerEvent event) const {
+    return ((bits >> static_cast<unsigned>(event)) & 1U) != 0;
+  }
+};
+
 struct TableSchema {
   ObjectId id = 0;
   std::string name;
@@ -194,6 +214,13 @@ struct TableSchema {
   std::string comment;
   // Sorted by name, which is the order of firing.
   std::vector<TriggerSchema> triggers;
+  ReplicaIdentity replica_identity = ReplicaIdentity::kPrimaryKey;
+  // For ReplicaIdentity::kIndex. The index may have been dropped.
+  ObjectId identity_index_id = 0;
+  // CatalogEditor derives these two from the publications. The id is that of a PublishedTable, or
+  // 0.
+  PublishedEvents published_events;
+  ObjectId published_table_id = 0;
 
   [[nodiscard]] const IndexSchema& get_clustered_index() const { return indexes.front(); }
   [[nodiscard]] const ColumnSchema& get_key_column(const IndexColumn& column) const {
@@ -270,6 +297,23 @@ struct SequenceSchema {
 struct ExtensionSchema {
   ObjectId id = 0;
   std::string name;
+};
+
+struct PublicationMember {
+  ObjectId id = 0;
+  // A table or a namespace. A dropped one means nothing, because ids are never reused.
+  ObjectId object_id = 0;
+};
+
+struct PublicationSchema {
+  ObjectId id = 0;
+  std::string name;
+  bool has_all_tables = false;
+  PublishedEvents events;
+  std::vector<PublicationMember> members;
+  std::string comment;
+  // A change of a partition is published as one of the partitioned table.
+  bool uses_partition_root = false;
 };
 
 }  // namespace quorate

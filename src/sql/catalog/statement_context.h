@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "sql/catalog/catalog.h"
+#include "sql/catalog/change_buffer.h"
 #include "sql/catalog/row_lock.h"
 #include "sql/catalog/scan_task.h"
 #include "sql/catalog/statement_frame.h"
@@ -140,6 +141,7 @@ class StatementContext {
   // See StoredSqlScope.
   bool is_binding_stored_sql = false;
   WrittenRows written_rows;
+  ChangeBuffer changes;
   UsedTrees used_trees;
   TableFreezes freezes;
 };

@@ -16,6 +16,7 @@
 
 namespace quorate {
 
+class RowStore;
 class StatementContext;
 
 // A read-only table whose rows are computed when it is scanned.
@@ -46,6 +47,10 @@ struct SystemFunction {
   std::function<Result<Value>(StatementContext&, std::span<const Value>)> evaluate;
   // Set instead of evaluate for a routine of the catalog.
   std::optional<RoutineCall> routine{};
+  // Set instead of evaluate for a function that returns a set. It appends a row for each result,
+  // whose only value is a record of output_fields.
+  std::function<Result<void>(StatementContext&, std::span<const Value>, RowStore&)> append_rows{};
+  std::vector<RecordField> output_fields{};
 };
 
 // The built-in tables and functions of a database. Filled before the first statement.

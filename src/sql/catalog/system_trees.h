@@ -19,6 +19,8 @@ inline constexpr TreeId kCatalogChangeTree = get_system_tree(5);
 inline constexpr TreeId kDropGuardTree = get_system_tree(6);
 // See sql/ddl/scan_plan.h.
 inline constexpr TreeId kScanPlanTree = get_system_tree(7);
+// See sql/catalog/published_table.h.
+inline constexpr TreeId kPublishedTableTree = get_system_tree(64);
 // Always empty. See sql/catalog/relation_uses.h.
 inline constexpr std::uint64_t kFirstViewGuardTreeIndex = 512;
 inline constexpr std::uint64_t kViewGuardTreeCount = 256;

@@ -46,6 +46,7 @@ SessionContext::SessionContext(SharedState& shared_state, ResultSink& result_sin
   rows_per_scan_range = options.rows_per_scan_range.value_or(rows_per_scan_range);
   max_memory_run_count = options.max_memory_run_count.value_or(max_memory_run_count);
   max_locked_leaf_count = options.max_locked_leaf_count.value_or(max_locked_leaf_count);
+  changes.max_memory_bytes = options.max_change_memory_bytes.value_or(changes.max_memory_bytes);
   writer_slot = shared.transaction_manager.get_writer_epoch().slot;
   evaluation.read_clock = [this, used_timestamp = std::int64_t{0}]() mutable {
     // The time must follow those of the transactions to which this one loses.

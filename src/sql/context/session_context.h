@@ -29,6 +29,8 @@ namespace quorate {
 
 using PreparedStatementMap = absl::flat_hash_map<std::string, std::shared_ptr<PreparedStatement>>;
 
+class SlotSession;
+
 namespace plpgsql {
 class RoutineCache;
 }
@@ -165,6 +167,8 @@ class SessionContext final : public StatementContext, private RoleSwitch {
   const std::function<void(const Error&)> close_connection;
   std::function<std::vector<CursorDescription>()> list_cursors;
   NestedExecutor* nested = nullptr;
+  // Null until the session first uses a replication slot. See sql/replication/slot_session.h.
+  std::shared_ptr<SlotSession> slot_session;
   // Unlike user_name, unaffected by SECURITY DEFINER and SET ROLE.
   const std::string session_user_name;
   const ObjectId session_role_id;

@@ -92,6 +92,8 @@ struct TransactionState {
   // How often it has started over as a one-shot transaction, for a snapshot that follows a lock.
   std::uint8_t lock_restart_count = 0;
   ConstraintModes constraint_modes;
+  // See TransactionController::import_snapshot.
+  std::shared_ptr<const OpenSnapshot> imported_snapshot;
   // Set once any execution has asked for it.
   std::optional<TransactionId> id;
   // OutcomeLog::get_release_count before the snapshot.

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstdint>
 
+#include "sql/context/exported_snapshots.h"
 #include "sql/context/outcome_log.h"
 #include "sql/context/scan_registry.h"
 #include "sql/context/session_registry.h"
@@ -26,6 +27,7 @@ struct WriterState {
   LockManager locks;
   SessionRegistry sessions;
   ScanRegistry scans;
+  ExportedSnapshots exported_snapshots;
   // In the order of their creation. Changes only while no statement runs.
   std::vector<SharedState*> threads;
   StatementStatistics statement_statistics;

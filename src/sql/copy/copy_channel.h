@@ -32,6 +32,13 @@ class CopyChannel : public ChunkSource {
   // Clients expect one row in each chunk.
   virtual Result<void> write_chunk(std::string_view chunk) = 0;
   virtual void end_copy_out() = 0;
+
+  // The copy-both mode of START_REPLICATION. write_chunk sends, and end_copy_out ends it.
+  virtual Result<void> begin_copy_both() {
+    return make_error(ErrorCode::kFeatureNotSupported, "this client cannot stream changes");
+  }
+  // Sends all output. Returns whether read_chunk can return without waiting.
+  virtual Result<bool> flush_and_poll() { return false; }
 };
 
 }  // namespace quorate

@@ -8,6 +8,7 @@
 #include "sql/ddl/column_type.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/drop.h"
+#include "sql/ddl/publications.h"
 #include "sql/ddl/relation_references.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/stored_expression.h"
@@ -168,6 +169,10 @@ class TableAlteration {
   Result<void> operator()(const ast::SetColumnHint& action) {
     TRY(resolve_column(table_, action.column));
     return {};
+  }
+
+  Result<void> operator()(const ast::SetReplicaIdentity& action) {
+    return set_replica_identity(editor_, table_, action);
   }
 
   Result<void> operator()(const ast::EnableTriggers& action) {

@@ -6,6 +6,7 @@
 #include "sql/binder/index_time_zones.h"
 #include "sql/catalog/relation_uses.h"
 #include "sql/catalog/system_trees.h"
+#include "sql/ddl/publications.h"
 #include "types/utf8.h"
 
 namespace quorate {
@@ -145,6 +146,7 @@ std::string CatalogEditor::generate_name(const TableSchema& table, std::string_v
 }
 
 Result<void> CatalogEditor::put_object(CatalogObject object) {
+  if (auto* table = std::get_if<TableSchema>(&object)) TRY(update_published_table(*this, *table));
   const ObjectId id = get_object_id(object);
   const auto* old_table = get_catalog().find_object<TableSchema>(id);
   TRY(write_object(id, std::make_shared<const CatalogObject>(std::move(object))));

@@ -9,6 +9,7 @@
 #include "sql/ddl/drop.h"
 #include "sql/ddl/extension_commands.h"
 #include "sql/ddl/namespaces.h"
+#include "sql/ddl/publications.h"
 #include "sql/ddl/reindex.h"
 #include "sql/ddl/role_commands.h"
 #include "sql/ddl/routines.h"
@@ -62,13 +63,18 @@ Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, const DdlParam
           [&](const ast::DropRoutines& body) { return drop_routines(editor, body); },
           [&](const ast::CreateTrigger& body) { return create_trigger(editor, body); },
           [&](const ast::ChangeTrigger& body) { return change_trigger(editor, body); },
+          [&](const ast::DefinePublication& body) { return define_publication(editor, body); },
+          [&](const ast::DropPublications& body) { return drop_publications(editor, body); },
           [&](const ast::DefineRole& body) { return define_role(editor, body); },
           [&](const ast::DropRoles& body) { return drop_roles(editor, body); },
           [&](const ast::ChangePrivileges& body) { return change_privileges(editor, body); },
           [&](const ast::ChangeOwner& body) { return check_owner_change(editor, body); },
       },
       statement.body));
-  if (editor.has_changed_type_name()) TRY(rebuild_type_name_indexes(editor));
+  if (editor.has_changed_type_name()) {
+    TRY(rebuild_type_name_indexes(editor));
+    TRY(update_published_tables(editor));
+  }
   if (!TRY(read_proposals(*context.transaction)).empty()) {
     editor.get_result().tasks.push_back({.kind = PostCommitTask::Kind::kEraseProposals});
   }

@@ -7,6 +7,7 @@
 
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/dependencies.h"
+#include "sql/ddl/publications.h"
 #include "sql/ddl/relation_references.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/stored_expression.h"
@@ -461,6 +462,7 @@ Result<void> truncate_tables(CatalogEditor& editor, const ast::Truncate& stateme
     TRY(replace_trees(editor.get_transaction(), table));
     TRY(editor.put_object(std::move(table)));
   }
+  TRY(record_truncation(editor.get_context(), tables, statement));
   return editor.get_context().freeze_for_truncation(tables);
 }
 

@@ -184,6 +184,7 @@ Result<void> define_role(CatalogEditor& editor, const ast::DefineRole& statement
                                      : *TRY(resolve_role(editor, statement.name));
   role.can_log_in = statement.can_log_in.value_or(role.can_log_in);
   role.is_superuser = statement.is_superuser.value_or(role.is_superuser);
+  role.can_replicate = statement.can_replicate.value_or(role.can_replicate);
   if (statement.password) role.verifier = TRY(create_verifier(*statement.password));
   return editor.put_object(std::move(role));
 }

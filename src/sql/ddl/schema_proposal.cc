@@ -85,9 +85,11 @@ class Proposer {
       locks_guard_ = true;
     }
     dropped_trees_.insert(dropped_trees_.end(), trees.begin(), trees.end());
+    // The change feed would send a write that the transaction has not seen after the truncation.
+    const bool shows_order = is_interactive_ || old_table.published_table_id != 0;
     const bool loses_writes = uses.has_read(old_table)
                                   ? discards_data || reuses_name || changes_triggers(old_table)
-                                  : discards_data && reuses_name && is_interactive_;
+                                  : discards_data && reuses_name && shows_order;
     if (!loses_writes && !uses.has_read_other_index(old_table)) return {};
     return exclude_concurrent_writes(old_table);
   }

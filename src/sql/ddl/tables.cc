@@ -11,6 +11,7 @@
 #include "sql/catalog/relation_uses.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/like_clause.h"
+#include "sql/ddl/publications.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_scan.h"
@@ -151,6 +152,7 @@ Result<void> create_table_as(CatalogEditor& editor, const ast::CreateTableAs& st
   }
   TRY(replace_trees(editor.get_transaction(), table));
   if (!statement.skips_data) {
+    TRY(update_published_table(editor, table));
     editor.get_result().row_count =
         TRY(insert_query_result(context, table, plan, parameters.values));
   }

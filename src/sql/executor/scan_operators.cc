@@ -71,9 +71,9 @@ class RoutineRows final : public RowGenerator {
     const SystemFunction& function = *call.get_if<plan::SystemCall>()->function;
     std::vector<Value> arguments;
     TRY(evaluate_row(frame, call.operands, arguments));
-    if (function.routine && !(function.is_strict && has_null(arguments))) {
-      TRY(frame.context->call_routine(*function.routine, arguments, &rows_));
-    }
+    if (function.is_strict && has_null(arguments)) return {};
+    if (!function.routine) return function.append_rows(*frame.context, arguments, rows_);
+    TRY(frame.context->call_routine(*function.routine, arguments, &rows_));
     return {};
   }
 

@@ -289,8 +289,6 @@ std::string_view get_unsupported_action_name(AlterTableType type) {
     case AT_ForceRowSecurity:
     case AT_NoForceRowSecurity:
       return "ROW LEVEL SECURITY";
-    case AT_ReplicaIdentity:
-      return "REPLICA IDENTITY";
     case AT_AttachPartition:
       return "ATTACH PARTITION";
     case AT_DetachPartition:
@@ -386,6 +384,8 @@ Result<ast::TableAction> convert_table_action(const AlterTableCmd& command) {
     case AT_DisableTrigAll:
     case AT_DisableTrigUser:
       return ast::EnableTriggers{name, false, command.subtype == AT_DisableTrigAll};
+    case AT_ReplicaIdentity:
+      return convert_replica_identity(cast_node<ReplicaIdentityStmt>(command.def));
     case AT_SetStatistics:
     case AT_SetStorage:
     case AT_SetCompression:

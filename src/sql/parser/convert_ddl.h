@@ -55,6 +55,10 @@ Result<std::optional<ast::DdlStatement>> convert_ddl_statement(const Node* node,
 // Returns nullopt unless node is a statement about a type or domain.
 Result<std::optional<ast::DdlStatement>> convert_type_statement(const Node* node);
 
+// Returns nullopt unless node is a statement about a publication.
+Result<std::optional<ast::DdlStatement>> convert_publication_statement(const Node* node);
+ast::SetReplicaIdentity convert_replica_identity(const ReplicaIdentityStmt& statement);
+
 // For AT_AddIdentity and AT_SetIdentity.
 Result<ast::SetColumnIdentity> convert_identity_change(const AlterTableCmd& command);
 

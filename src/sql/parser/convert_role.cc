@@ -29,6 +29,8 @@ Result<ast::DdlStatement> convert_role_definition(ast::DefineRole role, const Li
       role.can_log_in = TRY(convert_boolean_option(*option));
     } else if (name == "superuser") {
       role.is_superuser = TRY(convert_boolean_option(*option));
+    } else if (name == "isreplication") {
+      role.can_replicate = TRY(convert_boolean_option(*option));
     } else if (name == "password") {
       TRY(reject_parameter(option->arg));
       role.password = option->arg == nullptr ? "" : get_string(option->arg);

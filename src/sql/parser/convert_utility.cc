@@ -101,9 +101,10 @@ Result<ast::SetSettings> convert_set(const VariableSetStmt& statement, std::stri
                           .may_restore_date_style = text == kPoolerDateStyleReset,
                           .tag = is_reset ? "RESET" : "SET"};
   const std::string name = copy_string(statement.name);
-  TRY(reject_unsupported({{statement.kind == VAR_SET_CURRENT, "SET FROM CURRENT"},
-                          {name == "TRANSACTION SNAPSHOT", "SET TRANSACTION SNAPSHOT"}}));
-  if (statement.kind == VAR_SET_MULTI) {
+  TRY(reject_unsupported({{statement.kind == VAR_SET_CURRENT, "SET FROM CURRENT"}}));
+  if (name == "TRANSACTION SNAPSHOT") {
+    result.snapshot_name = TRY(convert_setting_argument(get_elements(statement.args)[0]));
+  } else if (statement.kind == VAR_SET_MULTI) {
     result.is_local = result.is_local || name == "TRANSACTION";
     result.assignments =
         TRY(convert_transaction_modes(statement.args, name == "TRANSACTION" ? "" : "default_"));
@@ -227,6 +228,8 @@ Result<ast::UtilityStatement> convert_utility_statement(const Node* node,
                                                         std::string_view statement_text) {
   using Statement = ast::UtilityStatement;
   if (auto definition = TRY(convert_routine_statement(node)))
+    return Statement{std::move(*definition)};
+  if (auto definition = TRY(convert_publication_statement(node)))
     return Statement{std::move(*definition)};
   if (std::optional<ast::DdlStatement> change = TRY(convert_owner_change(node, statement_text))) {
     return Statement{std::move(*change)};

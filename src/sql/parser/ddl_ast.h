@@ -249,11 +249,16 @@ struct SetColumnHint {
   std::string column;
 };
 
+struct SetReplicaIdentity {
+  ReplicaIdentity identity = ReplicaIdentity::kPrimaryKey;
+  std::string index_name;
+};
+
 using TableAction =
     std::variant<AddColumn, DropColumn, ConstraintDefinition, AddIndexConstraint, DropConstraint,
                  ValidateConstraint, SetColumnDefault, SetColumnNotNull, SetColumnType,
                  SetColumnIdentity, DropColumnIdentity, RenameColumn, RenameConstraint,
-                 SetColumnHint, EnableTriggers>;
+                 SetColumnHint, EnableTriggers, SetReplicaIdentity>;
 
 struct AlterTable {
   QualifiedName table;
@@ -361,6 +366,30 @@ struct DropExtensions {
   bool cascades = false;
 };
 
+// CREATE, ALTER and COMMENT ON PUBLICATION.
+struct DefinePublication {
+  enum class MemberChange : std::uint8_t { kAdd, kSet, kDrop };
+
+  std::string name;
+  bool is_new = false;
+  bool has_all_tables = false;
+  MemberChange member_change = MemberChange::kAdd;
+  std::vector<QualifiedName> tables;
+  // An empty one is CURRENT_SCHEMA.
+  std::vector<std::string> namespace_names;
+  std::optional<PublishedEvents> events;
+  std::optional<bool> uses_partition_root;
+  std::optional<std::string> new_name;
+  std::optional<std::string> comment;
+  // Empty for CURRENT_USER.
+  std::optional<std::string> owner_name;
+};
+
+struct DropPublications {
+  std::vector<std::string> names;
+  bool if_exists = false;
+};
+
 struct DdlStatement {
   std::variant<CreateTable, CreateTableAs, CreateIndex, Reindex, CreateView, CreateSequence,
                AlterSequence, DropObjects, Truncate, AlterTable, RenameObject, SetComment,
@@ -368,7 +397,7 @@ struct DdlStatement {
                ChangePrivileges, ChangeOwner, CreateNamespace, DropNamespaces, SetNamespaceComment,
                CreateComposite, CreateDomain, AlterDomain, SetTypeComment, CreateExtension,
                DropExtensions, CreateRoutine, AlterRoutine, DropRoutines, CreateTrigger,
-               ChangeTrigger>
+               ChangeTrigger, DefinePublication, DropPublications>
       body;
   // The command tag, such as "DROP INDEX".
   std::string tag;

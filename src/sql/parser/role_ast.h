@@ -17,6 +17,7 @@ struct DefineRole {
   bool is_new = false;
   std::optional<bool> can_log_in;
   std::optional<bool> is_superuser;
+  std::optional<bool> can_replicate;
   // Empty for PASSWORD NULL.
   std::optional<std::string> password;
 };

@@ -43,6 +43,8 @@ struct SetSettings {
   bool is_local = false;
   // See Settings::try_restore_date_style.
   bool may_restore_date_style = false;
+  // Of SET TRANSACTION SNAPSHOT.
+  std::optional<std::string> snapshot_name;
   std::string tag;
 };
 

@@ -6,6 +6,7 @@
 #include "sql/builtins/session_functions.h"
 #include "sql/context/session_context.h"
 #include "sql/ddl/table_verification.h"
+#include "sql/replication/replication_objects.h"
 #include "sql/system/monitoring_tables.h"
 #include "sql/system/system_catalog.h"
 
@@ -33,6 +34,7 @@ Database::Database(EventLoop& loop, TransactionManager& transaction_manager,
   add_activity_objects(state_->system_objects);
   add_cursor_table(state_->system_objects);
   add_lock_objects(state_->system_objects);
+  add_replication_objects(state_->system_objects);
   add_verification_functions(state_->system_objects);
 }
 

@@ -1,9 +1,11 @@
 #include "sql/session/session.h"
 
 #include "base/prefetch.h"
+#include "sql/replication/slot_session.h"
 #include "sql/session/database.h"
 #include "sql/session/extended_query.h"
 #include "sql/session/initial_settings.h"
+#include "sql/session/replication_commands.h"
 #include "sql/session/simple_query.h"
 
 namespace quorate {
@@ -53,7 +55,13 @@ Result<std::unique_ptr<Session>> Session::create(Database& database, ResultSink&
   for (const Error& warning : warnings) {
     context.add_warning(warning->code, warning->message);
   }
-  return std::unique_ptr<Session>(new Session(std::move(state)));
+  std::unique_ptr<Session> session(new Session(std::move(state)));
+  if (options.is_replication) {
+    TRY(check_replication_privilege(context));
+    session->replication_ = std::make_unique<ReplicationConnection>(ReplicationConnection{
+        .client_address = options.client_address, .start_time = context.read_clock()});
+  }
+  return session;
 }
 
 Session::Session(std::unique_ptr<SessionState> state) : state_(std::move(state)) {}
@@ -66,7 +74,10 @@ void Session::prefetch_state() const {
 
 Result<void> Session::execute_query(std::string_view sql) {
   state_->activity.record_execution(sql);
-  return execute_interruptibly(*state_, [&] { return execute_simple_query(*state_, sql); });
+  return execute_interruptibly(*state_, [&] {
+    return replication_ ? execute_replication_query(*state_, *replication_, sql)
+                        : execute_simple_query(*state_, sql);
+  });
 }
 
 Result<void> Session::execute_batch(std::span<const Request> requests, BatchEnd end) {

@@ -19,6 +19,7 @@ namespace quorate {
 
 class Database;
 struct EvaluationContext;
+struct ReplicationConnection;
 struct SessionState;
 
 // The connection is to be closed with error if no message arrives within duration.
@@ -83,6 +84,8 @@ class Session {
   explicit Session(std::unique_ptr<SessionState> state);
 
   std::unique_ptr<SessionState> state_;
+  // Null unless SessionOptions::is_replication.
+  std::unique_ptr<ReplicationConnection> replication_;
 };
 
 }  // namespace quorate

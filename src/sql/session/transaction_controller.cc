@@ -92,6 +92,23 @@ Result<void> TransactionController::acquire_snapshot() {
   return has_snapshot() ? load_snapshot_catalog() : take_snapshot(/*is_strong=*/false);
 }
 
+Result<void> TransactionController::check_snapshot_import() const {
+  if (state_.status != TransactionStatus::kInBlock || has_fixed_modes()) {
+    return make_error(ErrorCode::kActiveSqlTransaction,
+                      "a snapshot can be imported only in a transaction block, before any query");
+  }
+  if (context_.settings.get_isolation() == IsolationLevel::kRepeatableRead) return {};
+  return make_error(ErrorCode::kFeatureNotSupported,
+                    "a transaction that imports a snapshot must be REPEATABLE READ");
+}
+
+Result<void> TransactionController::import_snapshot(std::shared_ptr<const OpenSnapshot> snapshot) {
+  TRY(context_.settings.set_value("transaction_read_only", "on", /*is_local=*/true,
+                                  has_fixed_modes()));
+  state_.imported_snapshot = std::move(snapshot);
+  return acquire_snapshot();
+}
+
 Result<void> TransactionController::check_admission() const {
   // Others may be waiting for the holder of a lock.
   if (!is_overloaded_ || (context_.find_locks() != nullptr && !context_.find_locks()->is_unused()))
@@ -118,6 +135,7 @@ Result<void> TransactionController::take_snapshot(bool is_strong) {
   TRY(context_.freezer.freeze_for_retry());
   TransactionOptions options = get_options();
   options.is_strong |= is_strong;
+  options.imported_snapshot = state_.imported_snapshot.get();
   options.continues_transaction = state_.execution.snapshot_catalog != nullptr;
   // The end of a savepoint can restore the read-write mode.
   options.requires_current_data |= state_.execution.has_savepoint;
@@ -516,6 +534,7 @@ void TransactionController::detach_transaction() {
   portals_.close_running_portals();
   context_.foreign_key_events.clear();
   context_.written_rows.clear();
+  context_.changes.state = {};
   context_.used_trees.clear();
   context_.transaction = nullptr;
 }
@@ -559,6 +578,8 @@ Result<void> TransactionController::prepare_commit() {
   }
   TRY(check_replaced_counters(context_));
   TRY(validate_locks());
+  if (!context_.changes.is_empty())
+    context_.changes.finish_record(*context_.transaction, context_.read_clock());
   if (!state_.id) return {};
   context_.runner->exclude_from_reservation(get_lane_tree(*state_.id));
   return context_.shared.outcomes.record_commit(*context_.transaction, *state_.id);

@@ -41,6 +41,11 @@ class TransactionController {
   // Makes the transaction interactive, unless it has a snapshot.
   Result<void> acquire_snapshot();
 
+  // Fails unless import_snapshot may be called.
+  [[nodiscard]] Result<void> check_snapshot_import() const;
+  // Makes the transaction read snapshot, and makes it read-only.
+  Result<void> import_snapshot(std::shared_ptr<const OpenSnapshot> snapshot);
+
   // Acquires a snapshot for one statement. Under READ COMMITTED, that may replace the catalog.
   Result<void> begin_statement(StatementKind kind);
 

@@ -19,17 +19,22 @@ struct PortalEntry {
 
 // Each execution has a Transaction of its own, so only a savepoint has to undo writes.
 struct WriteEntry {
-  void save_state(SessionParts parts) { row_count = parts.context.written_rows.get_write_count(); }
+  void save_state(SessionParts parts) {
+    row_count = parts.context.written_rows.get_write_count();
+    changes = parts.context.changes.state;
+  }
   void roll_back(SessionParts parts) const {
     SessionContext& context = parts.context;
     if (context.transaction != nullptr) context.transaction->roll_back_to(savepoint_id);
     context.written_rows.roll_back_to(row_count);
+    context.changes.state = changes;
     context.foreign_key_events.clear();
   }
 
   // Assigned once the transaction has a snapshot.
   SavepointId savepoint_id{};
   std::size_t row_count = 0;
+  ChangeBuffer::State changes;
 };
 
 struct SettingEntry {

@@ -107,6 +107,11 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::SetSettings& st
     context_.add_warning(ErrorCode::kNoActiveSqlTransaction,
                          "SET LOCAL and SET TRANSACTION can only be used in transaction blocks");
   }
+  if (statement.snapshot_name) {
+    TRY(transactions_.check_snapshot_import());
+    TRY(transactions_.import_snapshot(
+        TRY(context_.shared.writer.exported_snapshots.resolve_snapshot(*statement.snapshot_name))));
+  }
   // pgbouncer sends one Query message of SET statements, between transactions.
   const std::string& message = *portal.statement->get_parsed().get_source();
   const bool has_pooler_format = !portal.commits_at_sync &&

@@ -27,6 +27,8 @@ struct SessionOptions {
   std::int32_t process_id = 0;
   // For pg_stat_activity.
   std::string client_address;
+  // The startup parameter replication is "database", so a query can be a replication command.
+  bool is_replication = false;
   // For pg_terminate_backend. Called on the session's thread, and must not suspend.
   std::function<void(const Error&)> close_connection;
   // The remaining startup parameters. They become the values that RESET restores.
@@ -39,6 +41,8 @@ struct SessionOptions {
   std::optional<std::size_t> max_memory_run_count;
   // Overrides that of StatementContext, so that a small table can be frozen.
   std::optional<std::size_t> max_locked_leaf_count;
+  // Overrides ChangeBuffer::max_memory_bytes, so that a small transaction can use a tree.
+  std::optional<std::size_t> max_change_memory_bytes;
 };
 
 }  // namespace quorate

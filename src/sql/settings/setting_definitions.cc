@@ -291,6 +291,8 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"check_function_bodies", "on", accept_boolean},
     {"client_encoding", "UTF8", accept_encoding, kReported},
     {"client_min_messages", "notice", store_message_level},
+    // pg_recvlogical reads it.
+    {"data_directory_mode", "0700"},
     {"DateStyle", "ISO, MDY", store_date_style, kReported},
     {"deadlock_timeout", "1s", store_timeout<&Values::deadlock_timeout>},
     {"default_table_access_method", kHeap, accept_only<kHeap>},
@@ -317,6 +319,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"maintenance_work_mem", "256MB", store_memory_size<&Values::maintenance_memory_bytes>},
     {"max_identifier_length", "63"},
     {"max_index_keys", "32"},
+    {"max_replication_slots", "256"},
     {"password_encryption", kScram, accept_only<kScram>},
     {"quorate.max_retries", "100", store_integer<&Values::max_retries, 0, kMaxInteger>},
     {"quorate.on_conflict", "error", store_conflict_policy},
@@ -341,6 +344,8 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"transaction_read_only", "", store_boolean<&Values::is_read_only>, kTransactionMode},
     // pg_dump sets it from version 17 on.
     {"transaction_timeout", kNoTimeout, accept_only<kNoTimeout>},
+    {"wal_level", "logical"},
+    {"wal_sender_timeout", "1min", store_timeout<&Values::wal_sender_timeout>},
     {"work_mem", "64MB", store_memory_size<&Values::work_memory_bytes>},
     {"xmloption", kContent, accept_only<kContent>},
 });

@@ -39,6 +39,7 @@ struct SettingValues {
   Duration lock_timeout{};
   Duration idle_in_transaction_timeout{};
   Duration idle_session_timeout{};
+  Duration wal_sender_timeout{};
   Duration deadlock_timeout{};
   Duration outage_timeout{};
   Duration min_logged_duration = Duration::max();

@@ -61,7 +61,8 @@ Result<Value> evaluate_collation_is_visible(StatementContext& context, Arguments
 }
 
 Result<Value> evaluate_relation_is_publishable(StatementContext& context, Arguments arguments) {
-  return find_relation(context, arguments[0]) ? make_value(false) : Value();
+  const auto relation = find_relation(context, arguments[0]);
+  return relation ? make_value(relation->kind == RelationKind::kTable) : Value();
 }
 
 Result<Value> evaluate_type_is_visible(StatementContext& context, Arguments arguments) {
@@ -146,11 +147,13 @@ Value find_comment(const StatementContext& context, const Value& relation_id,
   return text.empty() ? Value() : make_value(text);
 }
 
-// Returns the catalog table and the comment of a routine or trigger.
-std::pair<std::string_view, std::string_view> find_routine_comment(const Catalog& catalog,
-                                                                   ObjectId id) {
+// Returns the catalog table and the comment of a routine, trigger or publication.
+std::pair<std::string_view, std::string_view> find_object_comment(const Catalog& catalog,
+                                                                  ObjectId id) {
   if (const auto* routine = catalog.find_object<RoutineSchema>(id))
     return {"pg_proc", routine->comment};
+  if (const auto* publication = catalog.find_object<PublicationSchema>(id))
+    return {"pg_publication", publication->comment};
   if (const TableSchema* table = catalog.find_owning_table(id)) {
     const auto trigger = std::ranges::find(table->triggers, id, &TriggerSchema::id);
     if (trigger != table->triggers.end()) return {"pg_trigger", trigger->comment};
@@ -167,7 +170,7 @@ Result<Value> evaluate_obj_description(StatementContext& context, Arguments argu
     return make_value(type->comment);
   }
   const auto [class_name, comment] =
-      find_routine_comment(*context.catalog, get_object_id(arguments[0]));
+      find_object_comment(*context.catalog, get_object_id(arguments[0]));
   if (!comment.empty() && (arguments.size() == 1 || arguments[1].get_string() == class_name))
     return make_value(comment);
   const std::string_view text =
@@ -367,8 +370,7 @@ void add_catalog_functions(SystemObjects& objects) {
   add_overloads(objects, "obj_description", {{kOid}, {kOid, kName}}, kText,
                 evaluate_obj_description);
   add_overloads(objects, "col_description", {{kOid, kInt4}}, kText, evaluate_col_description);
-  // There are no comments on shared objects, and no statistics objects or
-  // publications.
+  // There are no comments on shared objects, and no statistics objects.
   add_overloads(objects, "shobj_description", {{kOid, kName}}, kText, return_null);
   add_overloads(objects, "pg_get_statisticsobjdef_columns", {{kOid}}, kText, return_null);
   add_overloads(objects, "pg_relation_is_publishable", {{kRegclass}}, kBool,

@@ -239,6 +239,10 @@ std::vector<CommentEntry> list_comments(const StatementContext& context) {
         entries.push_back({trigger.id, 0, trigger.comment, kPgTriggerId});
     }
   }
+  for (const PublicationSchema* publication : list_schemas<PublicationSchema>(context)) {
+    if (!publication->comment.empty())
+      entries.push_back({publication->id, 0, publication->comment, kPgPublicationId});
+  }
   for (const NamespaceEntry& entry : list_namespaces(context)) {
     const std::string_view text = get_namespace_comment(*context.catalog, entry.id);
     if (!text.empty()) entries.push_back({entry.id, 0, text, kPgNamespaceId});

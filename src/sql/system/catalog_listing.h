@@ -24,6 +24,7 @@ inline constexpr ObjectId kPgAttrdefId = 2604;
 inline constexpr ObjectId kPgConstraintId = 2606;
 inline constexpr ObjectId kPgNamespaceId = 2615;
 inline constexpr ObjectId kPgTriggerId = 2620;
+inline constexpr ObjectId kPgPublicationId = 6104;
 inline constexpr ObjectId kPgExtensionId = 3079;
 inline constexpr ObjectId kHeapAccessMethodId = 2;
 inline constexpr ObjectId kBtreeAccessMethodId = 403;

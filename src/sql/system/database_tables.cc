@@ -291,7 +291,7 @@ void add_pg_roles(SystemObjects& objects) {
                            {"rolcreaterole", kBool, false},
                            {"rolcreatedb", kBool, false},
                            {"rolcanlogin", kBool, &Item::can_log_in},
-                           {"rolreplication", kBool, false},
+                           {"rolreplication", kBool, &Item::can_replicate},
                            {"rolconnlimit", kInt4, -1},
                            {"rolvaliduntil", kTimestampTz, kNull},
                            {"rolbypassrls", kBool, false},

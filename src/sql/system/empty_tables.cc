@@ -51,11 +51,6 @@ constexpr auto kEmptyTables = std::to_array<EmptyTable>({
      "polwithcheck:text"},
     {12243, "pg_prepared_xacts",
      "transaction:xid8 gid:text prepared:timestamptz owner:name database:name"},
-    {6104, "pg_publication",
-     "oid pubname:name pubowner puballtables:bool pubinsert:bool pubupdate:bool pubdelete:bool "
-     "pubtruncate:bool pubviaroot:bool"},
-    {6237, "pg_publication_namespace", "oid pnpubid pnnspid"},
-    {6106, "pg_publication_rel", "oid prpubid prrelid prqual:text prattrs:int2vector"},
     {3541, "pg_range", "rngtypid rngsubtype rngmultitypid"},
     {12005, "pg_seclabels", "objoid classoid objsubid:int4 provider:text label:text"},
     {3592, "pg_shseclabel", "objoid classoid provider:text label:text"},

@@ -4,6 +4,7 @@
 
 #include "sql/catalog/column_collation.h"
 #include "sql/catalog/object_names.h"
+#include "sql/catalog/published_table.h"
 #include "sql/system/catalog_listing.h"
 #include "sql/system/definitions.h"
 #include "sql/system/operator_classes.h"
@@ -40,6 +41,13 @@ ObjectId get_row_type_id(const RelationEntry& relation) {
   return has_rows ? get_oid(make_user_type(UserTypeKind::kComposite, relation.id)) : 0;
 }
 
+// Includes the dropped columns of a table.
+std::size_t count_attributes(const RelationEntry& relation) {
+  if (relation.index != nullptr)
+    return relation.index->columns.size() + relation.index->included_columns.size();
+  return relation.table != nullptr ? relation.table->next_column_id : relation.columns.size();
+}
+
 void add_pg_class(SystemObjects& objects) {
   using Item = RelationEntry;
   add_virtual_table<Item>(
@@ -67,6 +75,7 @@ void add_pg_class(SystemObjects& objects) {
        {"relisshared", kBool, false},
        {"relpersistence", kChar, 'p'},
        {"relkind", kChar, [](const Item& item) { return static_cast<char>(item.kind); }},
+       {"relnatts", kInt2, count_attributes},
        {"relchecks", kInt2,
         [](const Item& item) { return is_stored_table(item) ? item.table->checks.size() : 0; }},
        {"relhasrules", kBool, false},
@@ -76,7 +85,10 @@ void add_pg_class(SystemObjects& objects) {
        {"relrowsecurity", kBool, false},
        {"relforcerowsecurity", kBool, false},
        {"relispopulated", kBool, true},
-       {"relreplident", kChar, [](const Item& item) { return is_stored_table(item) ? 'd' : 'n'; }},
+       {"relreplident", kChar,
+        [](const Item& item) {
+          return is_stored_table(item) ? get_identity_code(item.table->replica_identity) : 'n';
+        }},
        {"relispartition", kBool, false},
        {"relfrozenxid", kXid8, 0},
        {"relminmxid", kXid8, 0},
@@ -246,7 +258,8 @@ void add_pg_index(SystemObjects& objects) {
        {"indisvalid", kBool, [](const Item& item) { return item.index->is_readable; }},
        {"indisready", kBool, true},
        {"indislive", kBool, true},
-       {"indisreplident", kBool, false},
+       {"indisreplident", kBool,
+        [](const Item& item) { return item.table->identity_index_id == item.index->id; }},
        {"indkey", kInt2Vector, get_key_numbers},
        {"indcollation", kOidVector, get_key_collations},
        {"indclass", kOidVector, list_operator_class_ids},

@@ -19,6 +19,10 @@ void add_dependency_tables(SystemObjects& objects);
 
 // pg_proc, pg_trigger and the functions that describe their rows.
 void add_routine_tables(SystemObjects& objects);
+
+// pg_publication and the other descriptions of publications.
+void add_publication_tables(SystemObjects& objects);
+
 // Tables of PostgreSQL features that do not exist here, and that clients join all the same.
 void add_empty_tables(SystemObjects& objects);
 
@@ -35,6 +39,7 @@ inline void add_system_catalog(SystemObjects& objects) {
   add_database_tables(objects);
   add_dependency_tables(objects);
   add_routine_tables(objects);
+  add_publication_tables(objects);
   add_empty_tables(objects);
   add_information_schema(objects);
   add_catalog_functions(objects);

@@ -116,6 +116,7 @@ TableWriter::TableWriter(const Catalog& catalog, const TableSchema& table,
       proposal_writers_.emplace_back(proposal, *proposed_table);
     }
   }
+  if (table.published_table_id != 0) change_recorder_ = std::make_unique<ChangeRecorder>(table);
   has_key_generator_ = has_generated_key(table, {});
   has_generated_key_ = has_key_generator_ && has_generated_key(table, explicit_columns);
   updates_row_key_ = is_index_updated(table.get_clustered_index());
@@ -253,7 +254,7 @@ Result<void> TableWriter::begin_change(StatementContext& context, StoredRow old_
   for (ProposalWriter& writer : proposal_writers_) {
     TRY(writer.read_old_row(context, old_row));
   }
-  return {};
+  return change_recorder_ ? change_recorder_->read_old_row(context, old_row) : Result<void>();
 }
 
 Result<void> TableWriter::finish_change(StatementContext& context, std::string_view old_key,
@@ -266,7 +267,8 @@ Result<void> TableWriter::finish_change(StatementContext& context, std::string_v
   for (ProposalWriter& writer : proposal_writers_) {
     TRY(writer.apply_change(context, old_key, new_row));
   }
-  return {};
+  return change_recorder_ ? change_recorder_->record_change(context, old_key, new_row)
+                          : Result<void>();
 }
 
 Result<std::optional<StoredRow>> TableWriter::find_conflicting_row(StatementContext& context,

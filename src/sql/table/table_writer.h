@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "sql/table/change_recorder.h"
 #include "sql/table/constraint_violation.h"
 #include "sql/table/index_encoder.h"
 #include "sql/table/proposal_writer.h"
@@ -77,6 +78,8 @@ class TableWriter {
   std::span<const ForeignKeyReference> referencing_keys_;
   std::vector<IndexEncoder> encoders_;
   std::vector<ProposalWriter> proposal_writers_;
+  // Null unless the table is published.
+  std::unique_ptr<ChangeRecorder> change_recorder_;
   // For each column, where an update takes its field from.
   std::vector<FieldSource> field_sources_;
   std::vector<std::uint16_t> updated_columns_;

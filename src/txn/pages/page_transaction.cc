@@ -7,6 +7,7 @@
 #include "btree/tree_partition.h"
 #include "btree/tree_verification.h"
 #include "btree/update.h"
+#include "txn/feed/lane_appender.h"
 #include "txn/internal_trees.h"
 #include "txn/locks/lock_table.h"
 #include "txn/maintenance/dropped_trees.h"
@@ -451,6 +452,13 @@ Result<PageHandle> PageTransaction::read_page(PageId id) {
   return spiller_.is_private(id) ? spiller_.read_spilled_page(id) : view_.read_page(id, tree_);
 }
 
+Result<PageHandle> PageTransaction::read_newest_page(PageId page) {
+  CommittedPage newest =
+      writer_.get_reader().visit_page(page, [](const PageEntry& entry) { return entry.newest; });
+  if (!newest.image) return view_.read_newest_page(page);
+  return PageHandle{page, newest.version, std::move(newest.image), /*is_committed=*/true};
+}
+
 void PageTransaction::prefetch_pages(std::span<const PageId> ids) {
   absl::InlinedVector<PageId, 64> unbuffered_ids;
   std::ranges::copy_if(ids, std::back_inserter(unbuffered_ids),
@@ -521,6 +529,9 @@ void PageTransaction::report_underfull_leaf(TreeId tree, PageId leaf, std::strin
 
 Result<PreparedAttempt> PageTransaction::prepare_attempt() {
   CHECK(deferred_.is_empty());
+  std::shared_ptr<const FeedState::LaneLease> lane;
+  if (change_record_)
+    lane = TRY(append_change_record(freshness_.get_services(), *this, *change_record_));
   // A stall of this process must not cost a transaction that has already done its work.
   if (has_pages() && writer_.get_monitor().is_held() && !writer_.is_available())
     TRY(fiber_.wait_until_available());
@@ -529,7 +540,8 @@ Result<PreparedAttempt> PageTransaction::prepare_attempt() {
   PreparedAttempt prepared{.attempt = std::make_shared<Attempt>(),
                            .pins = std::move(pins_),
                            .splits = buffer_.get_splits(),
-                           .rebaser = std::move(rebaser_)};
+                           .rebaser = std::move(rebaser_),
+                           .lane = std::move(lane)};
   WriteSet& write_set = *prepared.attempt;
   for (const LeafRead& read : freshness_.get_unconfirmed_reads()) {
     if (has_pages() && buffer_.validate_page(read)) prepared.confirming_pages.push_back(read.page);
@@ -549,6 +561,7 @@ Result<PreparedAttempt> PageTransaction::prepare_attempt() {
   }
   write_set.start = start_;
   write_set.has_spilled = spiller_.has_spilled();
+  write_set.has_change_record = prepared.lane != nullptr;
   write_set.is_hidden = is_hidden_ || !write_set.altered_trees.empty();
   write_set.predecessors = view_.get_predecessors();
   // A rebase can add predecessors.

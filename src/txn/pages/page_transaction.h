@@ -33,6 +33,8 @@ struct PreparedAttempt {
   std::unique_ptr<Rebaser> rebaser;
   // If it may have built on a speculation: ReadState::removal_count at its start.
   std::optional<std::uint64_t> required_removal_count;
+  // Null unless the attempt has a change record.
+  std::shared_ptr<const FeedState::LaneLease> lane;
 };
 
 // One execution of a transaction: B-link tree operations over a read view and a write buffer.
@@ -116,6 +118,9 @@ class PageTransaction final : public Transaction, private PageSource {
   std::shared_ptr<const OpenSnapshot> export_snapshot() override;
   Result<TreeId> salvage_tree(TreeId tree) override;
   Result<void> drop_tree(TreeId tree) override;
+  void set_change_record(std::shared_ptr<const ChangeRecord> record) override {
+    change_record_ = std::move(record);
+  }
   SavepointId create_savepoint() override;
   void roll_back_to(SavepointId savepoint) override;
   void release_savepoint(SavepointId savepoint) override;
@@ -160,6 +165,15 @@ class PageTransaction final : public Transaction, private PageSource {
 
   // Runs a B-link tree algorithm on tree.
   Result<void> restructure(TreeId tree, absl::FunctionRef<Result<void>(PageSource&)> change);
+
+  // These three are for pages outside any search tree, on which no result depends. An edit counts
+  // neither as a read of the snapshot nor towards a spill.
+  Result<PageHandle> read_newest_page(PageId page);
+  PageHandle allocate_untracked_page() { return allocate_page(); }
+  PageEditor edit_untracked_page(TreeId tree, const PageHandle& page) {
+    add_to_write_set(tree, page);
+    return buffer_.edit_page(page.id);
+  }
 
   // Keeps other transactions from reading this one's pages while it is undecided.
   void hide_until_committed() { is_hidden_ = true; }
@@ -216,7 +230,9 @@ class PageTransaction final : public Transaction, private PageSource {
   [[nodiscard]] FreshnessCheck& get_freshness() { return freshness_; }
   [[nodiscard]] MonotonicTime get_start_time() const { return view_.get_start_time(); }
 
-  [[nodiscard]] bool has_pages() const { return !buffer_.is_empty() || !deferred_.is_empty(); }
+  [[nodiscard]] bool has_pages() const {
+    return !buffer_.is_empty() || !deferred_.is_empty() || change_record_;
+  }
 
   // Returns whether its results are final without a vote, a confirmation or a predecessor.
   [[nodiscard]] bool is_plain_read() const {
@@ -293,6 +309,7 @@ class PageTransaction final : public Transaction, private PageSource {
   SharedLockMarkers shared_lock_markers_;
   LeafObserver* observer_ = nullptr;
   std::unique_ptr<Rebaser> rebaser_;
+  std::shared_ptr<const ChangeRecord> change_record_;
 
   std::size_t statement_count_ = 0;
   bool has_locked_rows_ = false;

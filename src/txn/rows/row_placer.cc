@@ -71,6 +71,7 @@ Result<void> RowPlacer::place_rows(PageTransaction& target) {
   target.inherit_start(transaction_.get_pages());
   if (target.has_writer_recovered()) return record_conflict(AbortCause::kWriterRecovered);
   if (transaction_.has_barrier()) target.mark_schema_change(kBarrierTree);
+  target.set_change_record(transaction_.get_change_record());
   if (is_atomic()) {
     PROBE("txn.placed_rows_without_yield");
     target.disable_yielding();

@@ -34,6 +34,7 @@ RowTransaction::RowTransaction(TransactionServices& services, ClientFiber& fiber
 // --- Statements ---
 
 void RowTransaction::set_snapshot(OpenSnapshot start, bool is_strong) {
+  if (options_.imported_snapshot != nullptr) start = *options_.imported_snapshot;
   TransactionOptions options = options_;
   options.is_strong = is_strong;
   pages_ = std::make_shared<PageTransaction>(services_, fiber_, options, Visibility::kCommitted,

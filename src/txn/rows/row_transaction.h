@@ -122,6 +122,9 @@ class RowTransaction final : public Transaction {
   std::shared_ptr<const OpenSnapshot> export_snapshot() override {
     return has_buffered_work() ? nullptr : pages_->export_snapshot();
   }
+  void set_change_record(std::shared_ptr<const ChangeRecord> record) override {
+    change_record_ = std::move(record);
+  }
   Result<TreeId> salvage_tree(TreeId tree) override;
   Result<void> drop_tree(TreeId tree) override;
   SavepointId create_savepoint() override;
@@ -173,6 +176,10 @@ class RowTransaction final : public Transaction {
   [[nodiscard]] std::optional<PageId> get_changed_leaf() const { return changed_leaf_; }
   [[nodiscard]] bool validates_first_statement() const { return validates_first_statement_; }
   // Returns whether it has marked kBarrierTree.
+  // Null if there is none. The PageTransaction that is committed must get it.
+  [[nodiscard]] const std::shared_ptr<const ChangeRecord>& get_change_record() const {
+    return change_record_;
+  }
   [[nodiscard]] bool has_barrier() const { return has_barrier_; }
   [[nodiscard]] LockGuards& get_guards() { return guards_; }
   [[nodiscard]] const RowBuffer& get_writes() const { return writes_; }
@@ -254,6 +261,7 @@ class RowTransaction final : public Transaction {
   ClientFiber& fiber_;
   TransactionOptions options_;
   std::shared_ptr<PageTransaction> pages_;
+  std::shared_ptr<const ChangeRecord> change_record_;
   // The snapshot at which the page checks start, if begin_query has replaced it in pages_.
   std::shared_ptr<PageTransaction> first_pages_;
   // Keeps the values valid that were returned before try_replace_snapshot.

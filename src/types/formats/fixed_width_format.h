@@ -31,6 +31,7 @@ namespace quorate {
       return 4;
     case kInt8:
     case kXid8:
+    case kLsn:
     case kFloat8:
     case kTime:
     case kTimestamp:

@@ -219,8 +219,8 @@ void register_aggregates(Registry& registry) {
   registry.add_aggregate("count", {kAny}, kInt8, create_accumulator<Count>);
   add_sums(registry);
   for (const TypeId type :
-       {kInt2, kInt4, kInt8, kOid, kXid8, kNumeric, kFloat4, kFloat8, kText, kBpchar, kDate, kTime,
-        kTimestamp, kTimestampTz, kInterval, kInet, kAnyArray, kAnyEnum}) {
+       {kInt2, kInt4, kInt8, kOid, kXid8, kLsn, kNumeric, kFloat4, kFloat8, kText, kBpchar, kDate,
+        kTime, kTimestamp, kTimestampTz, kInterval, kInet, kAnyArray, kAnyEnum}) {
     registry.add_aggregate("min", {type}, type, create_accumulator<Extreme<false>>);
     registry.add_aggregate("max", {type}, type, create_accumulator<Extreme<true>>);
   }

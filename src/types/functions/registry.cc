@@ -26,6 +26,7 @@ Registry build_registry() {
            register_json_functions,
            register_jsonb_functions,
            register_like_operators,
+           register_lsn_functions,
            register_template_functions,
            register_network_functions,
            register_numeric_functions,

@@ -127,6 +127,7 @@ void register_json_functions(Registry& registry);
 void register_jsonb_functions(Registry& registry);
 void register_like_operators(Registry& registry);
 void register_template_functions(Registry& registry);
+void register_lsn_functions(Registry& registry);
 void register_network_functions(Registry& registry);
 void register_numeric_functions(Registry& registry);
 void register_ordered_set_aggregates(Registry& registry);

@@ -5,6 +5,7 @@
 #include "page/redo.h"
 #include "protocol/placement.h"
 #include "tests/simulation/cluster/simulated_cluster.h"
+#include "txn/feed/feed_format.h"
 
 namespace quorate::simulation {
 namespace {
@@ -119,6 +120,10 @@ std::vector<PageId> PageOracle::find_leaked_pages(std::vector<TreeId> created_tr
     for (const auto& [version, commit] : history.commits) {
       CHECK(apply_redo(page, commit.redo));
     }
+    // The first leaves of a lane of the change feed are freed, but its root names the last.
+    if (!history.commits.empty() && id >= get_lane_root(0, 0) && id < get_lane_root(kSlotCount, 0))
+      reachable.insert(reachable.end(),
+                       {page.get_right_sibling(), decode<PageId>(page.get_value(0)).value()});
     if (history.commits.empty() || is_freed(page) || is_spill_commit_marker(page)) continue;
     unvisited.emplace(id, page);
     if (is_initial_tree(id)) reachable.push_back(id);

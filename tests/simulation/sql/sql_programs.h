@@ -40,6 +40,8 @@ struct SqlWorkload {
   // See SqlClient.
   double leading_read_probability = 0;
   bool draws_transaction_limits = false;
+  // See FeedChecker.
+  bool follows_change_feed = false;
 };
 
 // Transactions, constraints, sequences and online schema changes.

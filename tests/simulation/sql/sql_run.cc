@@ -4,6 +4,7 @@
 
 #include "sql/catalog/catalog_store.h"
 #include "tests/simulation/random_cluster.h"
+#include "tests/simulation/sql/feed_checker.h"
 #include "tests/simulation/sql/sql_programs.h"
 #include "tests/simulation/sql/sql_writer.h"
 #include "tests/simulation/transaction_limits.h"
@@ -50,11 +51,16 @@ class SqlRun {
     TRY(run_session(cluster_.get_writers().front(),
                     [&](SqlClient& client) { return workload_.create_tables(client, dataset_); }));
     draw_latencies(cluster_, random_);
+    if (workload_.follows_change_feed) {
+      max_change_memory_bytes_ = random_.draw_size(100, 1'000'000);
+      TRY(feed_checker_.emplace(cluster_, random_.fork()).prepare_tables());
+    }
     const Duration duration = random_.draw_duration(1s, 6s);
     end_time_ = scheduler_.get_time() + duration;
     FaultInjector injector(cluster_, random_.fork(), profile_);
     while (scheduler_.get_time() < end_time_) {
       connect_clients();
+      if (feed_checker_) feed_checker_->connect_consumers();
       scheduler_.run_for(kConnectInterval);
     }
     injector.stop();
@@ -87,6 +93,7 @@ class SqlRun {
       if (workload_.draws_transaction_limits && client.state.index % 2 == 1)
         options.max_locked_leaf_count = 1;
       client.is_closed_by_server = false;
+      options.max_change_memory_bytes = max_change_memory_bytes_;
       options.close_connection = [&client](const Error&) { client.is_closed_by_server = true; };
       *result = TestSession::connect(writer.database, options).and_then([&](const auto& session) {
         SqlClient connection(scheduler_, history_, client.state, *session);
@@ -162,6 +169,11 @@ class SqlRun {
         return check_sql_history(history_, TRY(read_sql_state(client, dataset_, workload_)));
       }));
     }
+    if (feed_checker_) {
+      TRY(feed_checker_->check_final_state());
+      history_.counters["transactions applied from the change feed"] +=
+          feed_checker_->get_applied_count();
+    }
     cluster_.get_observer().check_served_pages();
     return check_dropped_trees();
   }
@@ -191,6 +203,8 @@ class SqlRun {
   Time end_time_{};
   SqlHistory history_;
   std::deque<Client> clients_;
+  std::optional<std::size_t> max_change_memory_bytes_;
+  std::optional<FeedChecker> feed_checker_;
   // After what its fibers refer to.
   SimulatedCluster cluster_;
   Scheduler& scheduler_ = cluster_.get_scheduler();
@@ -208,6 +222,8 @@ Result<RunSummary> run_sql_seed(std::uint64_t seed, bool prints_trace,
   options.prints_trace = prints_trace;
   // A run is too short to make a table contended.
   if (workload.draws_transaction_limits) options.engine.limits = draw_transaction_limits(random);
+  if (workload.follows_change_feed)
+    options.engine.feed.maintenance_interval = random.draw_duration(20ms, 1s);
   return SqlRun(options, profile, random.fork(), workload).run();
 }
 

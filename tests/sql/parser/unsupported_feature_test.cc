@@ -9,11 +9,11 @@ TEST(UnsupportedFeatureTest, ErrorNamesTheFeature) {
   LocalDatabase database;
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"TABLE pg_rules", "pg_rules"},
-      {"TABLE pg_catalog.pg_replication_slots", "pg_replication_slots"},
+      {"TABLE pg_catalog.pg_replication_origin", "pg_replication_origin"},
       {"SELECT provariadic FROM pg_proc", "provariadic"},
       {"SELECT (SELECT c.relfilenode) FROM pg_class c", "relfilenode"},
       {"ALTER TABLE t ENABLE ROW LEVEL SECURITY", "ROW LEVEL SECURITY"},
-      {"ALTER TABLE t REPLICA IDENTITY FULL", "REPLICA IDENTITY"},
+      {"CREATE PUBLICATION p FOR TABLE t WHERE (true)", "row filter"},
       {"ALTER TABLE t ATTACH PARTITION p DEFAULT", "ATTACH PARTITION"},
       {"CREATE EVENT TRIGGER g ON sql_drop EXECUTE FUNCTION f()", "CREATE EVENT TRIGGER is"},
       {"REFRESH MATERIALIZED VIEW v", "REFRESH MATERIALIZED VIEW is"},

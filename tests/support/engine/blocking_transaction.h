@@ -172,6 +172,10 @@ class BlockingTransaction final : public Transaction, public TransactionWrapper 
     return caller_.run_call([&] { return target_.drop_tree(tree); });
   }
 
+  void set_change_record(std::shared_ptr<const ChangeRecord> record) override {
+    target_.set_change_record(std::move(record));
+  }
+
   SavepointId create_savepoint() override {
     const SavepointId savepoint = target_.create_savepoint();
     change_counts_[savepoint] = changes_.size();

@@ -1,0 +1,88 @@
+#pragma once
+
+// What a consumer of the change feed needs to decode a change, long after the catalog has moved on.
+// Like those of schema.h, these structs are a stored format.
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/catalog/catalog.h"
+
+namespace quorate {
+
+struct TablePublication {
+  std::string name;
+  PublishedEvents events;
+};
+
+struct PublishedType {
+  // As format_type prints it, without a modifier.
+  std::string sql_name;
+  // Of a user type, or of the base type of a domain. Both are empty for a built-in type.
+  std::string namespace_name;
+  std::string name;
+};
+
+// One version of a published table. kPublishedTableTree keeps every version.
+struct PublishedTable {
+  std::string namespace_name;
+  // Has only the name, the replica identity, and the layout of stored rows.
+  TableSchema table;
+  // One for each column.
+  std::vector<PublishedType> types;
+  std::vector<std::uint16_t> identity_columns;
+  std::vector<TablePublication> publications;
+};
+
+// A stored row without overflow references.
+struct ChangedRow {
+  std::string_view key;
+  // Empty in an old row whose key has all identity columns.
+  std::string_view fields;
+};
+
+// An element of a ChangeRecord, where its size precedes it.
+struct TableChange {
+  TriggerEvent event = TriggerEvent::kInsert;
+  // See TableSchema.
+  ObjectId published_table_id = 0;
+  // Absent from an update that certainly keeps the identity.
+  std::optional<ChangedRow> old_row;
+  std::optional<ChangedRow> new_row;
+};
+
+// Follows a TableChange with kTruncate, whose published_table_id is 0.
+struct Truncation {
+  std::vector<ObjectId> published_table_ids;
+  bool cascades = false;
+  bool restarts_sequences = false;
+};
+
+// Returns nullptr if there is no such publication.
+[[nodiscard]] const PublicationSchema* find_publication(const Catalog& catalog,
+                                                        std::string_view name);
+
+// Fails with kUndefinedObject.
+Result<const PublicationSchema*> resolve_publication(const Catalog& catalog, std::string_view name);
+
+// Returns the tables under whose names publication sends changes.
+[[nodiscard]] std::vector<const TableSchema*> list_published_tables(
+    const Catalog& catalog, const PublicationSchema& publication);
+
+[[nodiscard]] bool is_published_by(const Catalog& catalog, const TableSchema& table,
+                                   const PublicationSchema& publication);
+
+// Returns nullptr unless the replica identity of table is an index that exists.
+[[nodiscard]] const IndexSchema* find_identity_index(const TableSchema& table);
+
+// Returns none if table has no replica identity.
+[[nodiscard]] std::vector<std::uint16_t> list_identity_columns(const TableSchema& table);
+
+// Returns the letter of pg_class.relreplident.
+[[nodiscard]] inline char get_identity_code(ReplicaIdentity identity) {
+  return kReplicaIdentityCodes[static_cast<std::size_t>(identity)];
+}
+
+}  // namespace quorate

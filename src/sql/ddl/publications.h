@@ -1,0 +1,27 @@
+#pragma once
+
+#include <span>
+
+#include "sql/ddl/catalog_editor.h"
+
+namespace quorate {
+
+Result<void> define_publication(CatalogEditor& editor, const ast::DefinePublication& statement);
+Result<void> drop_publications(CatalogEditor& editor, const ast::DropPublications& statement);
+
+Result<void> set_replica_identity(CatalogEditor& editor, TableSchema table,
+                                  const ast::SetReplicaIdentity& action);
+
+// Sets published_events and published_table_id of table, which is about to be stored, and stores a
+// new PublishedTable if the last one is outdated. Returns whether it has changed them.
+Result<bool> update_published_table(CatalogEditor& editor, TableSchema& table);
+
+// Applies update_published_table to every table.
+Result<void> update_published_tables(CatalogEditor& editor);
+
+// Adds the truncation of those of tables that are published to the changes of the transaction.
+Result<void> record_truncation(StatementContext& context,
+                               std::span<const TableSchema* const> tables,
+                               const ast::Truncate& statement);
+
+}  // namespace quorate

@@ -1,0 +1,205 @@
+#include "sql/replication/slot_session.h"
+
+#include <absl/strings/ascii.h>
+
+#include "sql/context/auxiliary_commit.h"
+#include "sql/plan/privileges.h"
+#include "sql/replication/output_plugin.h"
+#include "txn/feed/feed_batches.h"
+#include "txn/internal_trees.h"
+
+namespace quorate {
+namespace {
+
+constexpr Duration kDropPollInterval = std::chrono::milliseconds(50);
+// A client may have changed the slot through another writer.
+const TransactionOptions kStrong{.is_strong = true};
+
+Result<void> check_slot_name(std::string_view name) {
+  const auto is_allowed = [](char character) {
+    return absl::ascii_islower(character) || absl::ascii_isdigit(character) || character == '_';
+  };
+  if (!name.empty() && name.size() <= kMaxNameBytes && std::ranges::all_of(name, is_allowed))
+    return {};
+  return make_error(
+      ErrorCode::kInvalidName,
+      R"(replication slot name "{}" must have 1 to {} lower case letters, digits and underscores)",
+      name, kMaxNameBytes);
+}
+
+SlotOwner make_owner(const SessionContext& context, const FeedState::OwnerToken& token) {
+  return {context.shared.transaction_manager.get_writer_epoch(), token.get_number(),
+          context.process_id};
+}
+
+// Returns a slot that no other session owns.
+Result<ReplicationSlot> read_unused_slot(const SessionContext& context, Transaction& transaction,
+                                         const std::string& name) {
+  std::optional<ReplicationSlot> slot = TRY(find_slot(transaction, name));
+  if (!slot)
+    return make_error(ErrorCode::kUndefinedObject, R"(replication slot "{}" does not exist)", name);
+  if (!slot->owner ||
+      (context.slot_session && slot->owner == make_owner(context, context.slot_session->token))) {
+    return std::move(*slot);
+  }
+  return make_error(ErrorCode::kObjectInUse,
+                    R"(replication slot "{}" is active for PID {} on writer {})", name,
+                    slot->owner->process_id, slot->owner->writer_epoch.slot);
+}
+
+Result<void> check_valid(const ReplicationSlot& slot) {
+  constexpr auto kDetails = std::to_array<const char*>({
+      "",
+      "The slot was invalidated, because its lag exceeded max_slot_lag_mb.",
+      "The slot was invalidated, because it lagged while a storage node had less than "
+      "disk_reserve_mb free.",
+      "The slot was invalidated by a restore or a forced restart, after which the database can "
+      "lack changes that the consumer has received.",
+  });
+  if (slot.is_valid()) return {};
+  return Failure(
+      Error({.code = ErrorCode::kObjectNotInPrerequisiteState,
+             .message = fmt::format(R"(can no longer access replication slot "{}")", slot.name),
+             .detail = kDetails.at(static_cast<std::size_t>(slot.invalidation)),
+             .hint = "Drop the slot, create it again, and repeat the initial copy."}));
+}
+
+Result<std::vector<ObjectId>> list_published_versions(SessionContext& context,
+                                                      Transaction& snapshot) {
+  const std::shared_ptr<const Catalog> catalog = TRY(context.shared.catalogs.get_catalog(snapshot));
+  std::vector<ObjectId> ids;
+  for (const TableSchema* table : catalog->list_objects<TableSchema>()) {
+    if (table->published_table_id != 0) ids.push_back(table->published_table_id);
+  }
+  return ids;
+}
+
+void warn_of_unpublished_table(SessionContext& context) {
+  for (const TableSchema* table : context.catalog->list_objects<TableSchema>()) {
+    if (table->published_table_id != 0) continue;
+    context.add_warning(ErrorCode::kWarning,
+                        fmt::format(R"(test_decoding shows only the tables of publications, and )"
+                                    R"(table "{}" is in none)",
+                                    table->name));
+    return;
+  }
+}
+
+// Returns nullopt if another batch was appended first.
+Result<std::optional<CreatedSlot>> try_create_slot(TransactionRunner& runner,
+                                                   std::unique_ptr<Transaction> snapshot,
+                                                   ReplicationSlot slot) {
+  const PendingBatch batch = TRY(collect_pending_batch(*snapshot));
+  std::optional<CreatedSlot> created({batch.end_lsn, snapshot->export_snapshot()});
+  snapshot.reset();
+  slot.confirmed_lsn = batch.end_lsn;
+  bool is_appended = false;
+  TRY(runner.run_one_shot({}, [&](Transaction& transaction) -> Result<void> {
+    is_appended = TRY(try_append_batch(transaction, batch));
+    return is_appended ? insert_slot(transaction, slot) : Result<void>();
+  }));
+  return is_appended ? created : std::nullopt;
+}
+
+}  // namespace
+
+Result<void> check_replication_privilege(const SessionContext& context) {
+  const auto* role = context.catalog->find_object<RoleSchema>(context.role_id);
+  if (is_superuser(*context.catalog, context.role_id) || (role != nullptr && role->can_replicate))
+    return {};
+  return make_error(ErrorCode::kInsufficientPrivilege,
+                    "permission denied: replication requires a superuser or a REPLICATION role");
+}
+
+Result<CreatedSlot> create_slot(SessionContext& context, ReplicationSlot slot) {
+  TRY(check_slot_name(slot.name));
+  TRY(check_plugin_name(slot.plugin_name));
+  TransactionRunner& runner = *context.independent_runner;
+  // Those for which every writer is known to record changes.
+  std::vector<ObjectId> recorded_versions;
+  for (;; wait_after_lost_batch()) {
+    std::unique_ptr<Transaction> snapshot = TRY(runner.begin(kStrong));
+    if (slot.is_temporary) {
+      if (!context.slot_session)
+        context.slot_session = std::make_shared<SlotSession>(get_feed_state(*snapshot));
+      slot.owner = make_owner(context, context.slot_session->token);
+    }
+    std::vector<ObjectId> versions = TRY(list_published_versions(context, *snapshot));
+    if (versions == recorded_versions) {
+      std::optional<CreatedSlot> created = TRY(try_create_slot(runner, std::move(snapshot), slot));
+      if (!created) continue;
+      if (slot.plugin_name == "test_decoding") warn_of_unpublished_table(context);
+      return std::move(*created);
+    }
+    // G4: a writer that has yet to apply a publication can still commit without a record.
+    snapshot.reset();
+    TRY(convert_unknown_outcome(runner.run_one_shot({}, [](Transaction& transaction) {
+      transaction.mark_schema_change(kBarrierTree);
+      return Result<void>();
+    })));
+    recorded_versions = std::move(versions);
+  }
+}
+
+Result<void> drop_slot(SessionContext& context, const std::string& name, bool waits) {
+  for (;; sleep_fiber(kDropPollInterval)) {
+    Result<void> result = context.independent_runner->run_one_shot(
+        kStrong, [&](Transaction& transaction) -> Result<void> {
+          TRY(read_unused_slot(context, transaction, name));
+          return erase_slot(transaction, name);
+        });
+    if (result || !waits || result.error()->code != ErrorCode::kObjectInUse) return result;
+  }
+}
+
+Result<SlotLease> SlotLease::acquire_slot(SessionContext& context, const std::string& name) {
+  SlotLease lease(context);
+  TRY(convert_unknown_outcome(context.independent_runner->run_one_shot(
+      kStrong, [&](Transaction& transaction) -> Result<void> {
+        lease.token_ = std::make_unique<FeedState::OwnerToken>(get_feed_state(transaction));
+        lease.slot_ = TRY(read_unused_slot(context, transaction, name));
+        TRY(check_valid(lease.slot_));
+        if (!lease.slot_.is_temporary) lease.slot_.owner = make_owner(context, *lease.token_);
+        return write_slot(transaction, lease.slot_);
+      })));
+  return lease;
+}
+
+Result<ReplicationSlot> SlotLease::read_owned_slot(Transaction& transaction) const {
+  std::optional<ReplicationSlot> slot = TRY(find_slot(transaction, slot_.name));
+  if (!slot || slot->owner != slot_.owner) {
+    return make_error(ErrorCode::kUnavailable,
+                      R"(replication slot "{}" was released, because this writer lost its epoch)",
+                      slot_.name);
+  }
+  TRY(check_valid(*slot));
+  return std::move(*slot);
+}
+
+Result<void> SlotLease::store_position(Lsn confirmed_lsn, const ConsumerStatus& consumer) const {
+  return context_->independent_runner->run_one_shot(
+      {}, [&](Transaction& transaction) -> Result<void> {
+        ReplicationSlot slot = TRY(read_owned_slot(transaction));
+        slot.confirmed_lsn = std::max(slot.confirmed_lsn, confirmed_lsn);
+        slot.consumer = consumer;
+        return write_slot(transaction, slot);
+      });
+}
+
+Result<void> SlotLease::release_slot(Lsn confirmed_lsn) const {
+  return context_->shared.transaction_manager.create_runner()->run_one_shot(
+      {}, [&](Transaction& transaction) -> Result<void> {
+        ReplicationSlot slot = TRY(read_owned_slot(transaction));
+        slot.confirmed_lsn = std::max(slot.confirmed_lsn, confirmed_lsn);
+        slot.consumer.reset();
+        if (!slot.is_temporary) slot.owner.reset();
+        return write_slot(transaction, slot);
+      });
+}
+
+std::optional<std::string_view> get_invalidation_name(const ReplicationSlot& slot) {
+  if (slot.is_valid()) return std::nullopt;
+  return slot.invalidation == SlotInvalidation::kOtherHistory ? "history_changed" : "wal_removed";
+}
+
+}  // namespace quorate

@@ -1,0 +1,68 @@
+#pragma once
+
+// One session's use of replication slots. Every change is an independent transaction, which a
+// rollback of the session's own does not undo.
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "sql/context/session_context.h"
+#include "txn/feed/replication_slots.h"
+
+namespace quorate {
+
+// Keeps the temporary slots of a session.
+class SlotSession {
+ public:
+  explicit SlotSession(FeedState& state) : token(state) {}
+
+  const FeedState::OwnerToken token;
+};
+
+// Fails unless the role is a superuser or has REPLICATION.
+Result<void> check_replication_privilege(const SessionContext& context);
+
+struct CreatedSlot {
+  Lsn consistent_lsn = 0;
+  // Has exactly the changes up to consistent_lsn.
+  std::shared_ptr<const OpenSnapshot> snapshot;
+};
+
+// Takes the name, plugin_name and is_temporary of slot.
+Result<CreatedSlot> create_slot(SessionContext& context, ReplicationSlot slot);
+
+// Fails with kObjectInUse if another session owns the slot, unless waits is set.
+Result<void> drop_slot(SessionContext& context, const std::string& name, bool waits);
+
+// The exclusive use of one valid slot. Without a call of release_slot, the slot is released in the
+// background after the destruction.
+class SlotLease {
+ public:
+  // Fails with kUndefinedObject, kObjectInUse or kObjectNotInPrerequisiteState.
+  static Result<SlotLease> acquire_slot(SessionContext& context, const std::string& name);
+
+  // As it was acquired.
+  [[nodiscard]] const ReplicationSlot& get_slot() const { return slot_; }
+
+  // Fails if the slot has been invalidated or has another owner at the snapshot of transaction.
+  Result<ReplicationSlot> read_owned_slot(Transaction& transaction) const;
+
+  // Neither moves the position back. confirmed_lsn must not be beyond the end of the feed.
+  Result<void> store_position(Lsn confirmed_lsn, const ConsumerStatus& consumer) const;
+  // Works although the session has been interrupted.
+  Result<void> release_slot(Lsn confirmed_lsn) const;
+
+ private:
+  explicit SlotLease(SessionContext& context) : context_(&context) {}
+
+  SessionContext* context_;
+  // Unused for a temporary slot, which its SlotSession owns throughout.
+  std::unique_ptr<FeedState::OwnerToken> token_;
+  ReplicationSlot slot_;
+};
+
+// Returns the value of pg_replication_slots.invalidation_reason, or nullopt for a valid slot.
+[[nodiscard]] std::optional<std::string_view> get_invalidation_name(const ReplicationSlot& slot);
+
+}  // namespace quorate

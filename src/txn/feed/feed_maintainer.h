@@ -1,0 +1,34 @@
+#pragma once
+
+#include "txn/feed/replication_slots.h"
+#include "txn/runner.h"
+
+namespace quorate {
+
+// Bounds the size of the change feed, with or without consumers: orders new records, invalidates
+// the slots that are too far behind, and frees the records that no valid slot needs. Every writer
+// that has used the feed does this.
+class FeedMaintainer {
+ public:
+  explicit FeedMaintainer(TransactionServices& services);
+
+  void start();
+
+  // These two require the writer's lock.
+  // Call when a storage node reports less free space than its reserve.
+  void record_low_disk_space() { has_low_disk_space_ = true; }
+  [[nodiscard]] FeedStatus get_status() const { return status_; }
+
+ private:
+  [[noreturn]] void run_passes();
+  Result<void> invalidate_slots(Runner& runner);
+  Result<void> discard_unneeded_batches(Runner& runner);
+
+  TransactionServices& services_;
+  // Since the last pass.
+  bool has_low_disk_space_ = false;
+  FeedStatus status_;
+  FiberGroup fibers_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,83 @@
+SET client_min_messages = error;
+CREATE SCHEMA archive;
+CREATE TABLE parcels (id int PRIMARY KEY, code text NOT NULL, label text);
+CREATE TABLE archive.scans (parcel int, twice int);
+CREATE VIEW labels AS SELECT label FROM parcels;
+INSERT INTO archive.scans VALUES (1, 2);
+
+CREATE PUBLICATION everything FOR ALL TABLES WITH (publish = 'insert');
+CREATE PUBLICATION part FOR TABLE parcels, parcels WITH (publish = 'Update , delete');
+CREATE PUBLICATION nothing;
+ALTER PUBLICATION nothing RENAME TO schemas;
+ALTER PUBLICATION schemas ADD TABLES IN SCHEMA archive;
+COMMENT ON PUBLICATION part IS 'for billing';
+SELECT pubname, puballtables, pubinsert, pubupdate, pubdelete, pubtruncate, pubviaroot,
+       obj_description(oid, 'pg_publication')
+FROM pg_publication ORDER BY 1;
+SELECT * FROM pg_publication_tables ORDER BY 1, 2, 3;
+SELECT prrelid::regclass, prqual IS NULL, prattrs FROM pg_publication_rel;
+SELECT pnnspid::regnamespace FROM pg_publication_namespace;
+SELECT relid::regclass, attrs FROM pg_get_publication_tables('part');
+SELECT pg_relation_is_publishable('parcels'), pg_relation_is_publishable('labels');
+
+-- errors
+CREATE PUBLICATION part;
+CREATE PUBLICATION other FOR TABLE missing;
+CREATE PUBLICATION other FOR TABLES IN SCHEMA missing;
+CREATE PUBLICATION other WITH (publish = 'merge');
+CREATE PUBLICATION other WITH (unknown = 1);
+ALTER PUBLICATION missing ADD TABLE parcels;
+ALTER PUBLICATION part ADD TABLE parcels;
+ALTER PUBLICATION part DROP TABLE archive.scans;
+ALTER PUBLICATION part RENAME TO schemas;
+ALTER PUBLICATION everything ADD TABLE parcels;
+DROP PUBLICATION missing;
+UPDATE archive.scans SET twice = 3;
+DELETE FROM archive.scans;
+
+-- Replica identities.
+ALTER TABLE archive.scans REPLICA IDENTITY FULL;
+UPDATE archive.scans SET twice = 3;
+CREATE UNIQUE INDEX by_code ON parcels (code);
+CREATE UNIQUE INDEX by_label ON parcels (label);
+CREATE INDEX by_both ON parcels (id, code);
+SELECT pg_get_replica_identity_index('parcels');
+ALTER TABLE parcels REPLICA IDENTITY USING INDEX by_code;
+SELECT relname, relreplident, relnatts FROM pg_class
+WHERE relname IN ('parcels', 'scans', 'labels', 'by_both') ORDER BY 1;
+SELECT indexrelid::regclass FROM pg_index WHERE indisreplident;
+SELECT pg_get_replica_identity_index('parcels'), pg_get_replica_identity_index('archive.scans');
+INSERT INTO parcels VALUES (1, 'a');
+
+-- errors
+ALTER TABLE parcels REPLICA IDENTITY USING INDEX by_label;
+ALTER TABLE parcels REPLICA IDENTITY USING INDEX by_both;
+ALTER TABLE parcels REPLICA IDENTITY USING INDEX missing;
+
+DROP INDEX by_code;
+-- errors
+DELETE FROM parcels;
+
+ALTER PUBLICATION part SET TABLE archive.scans;
+DELETE FROM parcels;
+DROP SCHEMA archive CASCADE;
+SELECT * FROM pg_publication_tables;
+SELECT count(*) FROM pg_publication_rel;
+SELECT count(*) FROM pg_publication_namespace;
+DROP PUBLICATION IF EXISTS everything, missing, part, schemas;
+
+-- pg_lsn.
+CREATE TABLE positions (lsn pg_lsn PRIMARY KEY, others pg_lsn[]);
+INSERT INTO positions VALUES ('0/0', '{1/a}'), ('FFFFFFFF/FFFFFFFF', NULL), ('80000000/0', NULL),
+                             ('16/b374D848', '{}');
+SELECT *, lsn - '1/0', pg_wal_lsn_diff('0/1', lsn), lsn::text AS label FROM positions ORDER BY lsn DESC;
+SELECT min(lsn), max(lsn) FROM positions WHERE lsn > '0/0';
+SELECT '1/0'::pg_lsn + 16, 1.5 + '0/FFFFFFFF'::pg_lsn, 'FFFFFFFF/0'::pg_lsn - 1;
+
+-- errors
+SELECT '1'::pg_lsn;
+SELECT '123456789/0'::pg_lsn;
+SELECT ' 1/0'::pg_lsn;
+SELECT '0/0'::pg_lsn - 1;
+SELECT 'FFFFFFFF/FFFFFFFF'::pg_lsn + 1;
+SELECT '0/0'::pg_lsn + 'NaN'::numeric;
