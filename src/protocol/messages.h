@@ -82,6 +82,15 @@ struct FenceReply {
 
 // --- Contention ---
 
+// What a writer's transactions are queued for.
+enum class ClaimPurpose : std::uint8_t {
+  kOther,
+  // An interactive transaction fails if the page changes before its commit.
+  kInteractiveCommit,
+  // A small interactive retry is about to write the page.
+  kReservation,
+};
+
 struct Claim {
   PageId page = PageId::kNone;
   // Distinguishes this claim from the writer's earlier ones on the page.
@@ -91,6 +100,7 @@ struct Claim {
   RecordKind kind = RecordKind::kWrite;
   // The writer renews the claim after at most this many ticks.
   std::uint16_t renewal_ticks = 0;
+  ClaimPurpose purpose = ClaimPurpose::kOther;
 };
 
 // Releases claims, then places or renews claims.
@@ -100,7 +110,11 @@ struct ClaimUpdate {
   std::vector<Claim> claims;
 };
 
-// The receiver's claim is the oldest on the page. It should retry once it has applied version.
+inline constexpr std::uint64_t kNoClaim = 0;
+
+// The receiver's claim is the oldest on the page. It should retry once it has applied version. The
+// highest version revokes earlier notices. With kNoClaim, it only predicts the page's version,
+// and is_contended says that author holds a vote.
 struct TurnNotice {
   PageId page = PageId::kNone;
   std::uint64_t claim_id = 0;

@@ -204,6 +204,10 @@ Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& optio
   if (!result) {
     // A replay joins the chain at once, in the same turn, whatever becomes of the predecessors.
     if (options.is_replayed && !depends_on_data(result)) return Failure(std::move(result.error()));
+    if (retry_state.has_lost_to_speculation) {
+      retry_state.ticket.reset();
+      return Failure(std::move(result.error()));
+    }
     const auto predecessors = transaction->get_view().get_predecessors();
     transaction.reset();
     retry_state.ticket.reset();

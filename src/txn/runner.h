@@ -115,6 +115,9 @@ class Runner final : public TransactionRunner, private RowTransaction::LookupObs
     std::vector<PageId> reserved_pages;
     // Of a placement: what its transaction has read.
     std::span<const KeyRead> reads;
+    // Of a placement: it has lost to a rival that has won its votes, so its retry can begin before
+    // that one has committed.
+    bool has_lost_to_speculation = false;
     // Of a large loser, whose next execution also uses the leaves that are split off meanwhile.
     SplitTracker splits;
     std::unique_ptr<ContentionScheduler::Ticket> ticket;
@@ -185,10 +188,14 @@ class Runner final : public TransactionRunner, private RowTransaction::LookupObs
   Result<Outcome> commit_rows(RowTransaction& transaction, RetryState& retry_state);
 
   Result<void> handle_lookup(RowTransaction& rows, TreeId tree, std::string_view key) override;
+  void prepare_opening_statement() override;
+  // Queues the interactive transaction for the pages of retry_state_.
+  void request_reservation();
   // Fails if the writer has many retries, and the commit of transaction would very probably fail.
   Result<void> check_for_early_loss(Transaction& transaction);
   // Starts a turn if the transaction has the signature of a loser whose retry has not started.
   Result<void> match_recent_losses(RowTransaction& rows, std::span<const TreeKey> keys);
+  Result<void> wait_for_expected_version(RowTransaction& rows, const TreeKey& key);
   void adopt_retry(std::uint64_t signature);
   // Waits for the pages of retry_state_, if any, and then replaces the snapshot of rows.
   Result<void> start_turn(RowTransaction& rows);

@@ -87,7 +87,7 @@ std::optional<Runner::Outcome> Runner::try_submit(PreparedAttempt& prepared,
   CHECK(retry_state.priority != 0);
   write_set.priority = retry_state.priority;
   if (!ticket || !ticket->has_timed_out() || services_.scheduler.has_held_page(write_set)) {
-    std::vector<PageId> pages = services_.scheduler.find_blocked_pages(write_set);
+    std::vector<PageId> pages = services_.scheduler.find_blocked_pages(write_set, ticket.get());
     if (!pages.empty()) return refuse({.kind = kBlocked, .blocked_pages = std::move(pages)});
   }
 

@@ -92,13 +92,18 @@ void Runner::release_turn() {
   retry_state_.ticket.reset();
 }
 
-Result<void> Runner::renew_turn() {
-  if (retry_state_.ticket || retry_state_.pages.empty() || retry_state_.retry_deadline) return {};
-  const MonitorScope lock = writer_.acquire_lock();
+void Runner::request_reservation() {
   if (!std::exchange(retry_state_.has_reserved, true) && retry_state_.is_small()) {
     retry_state_.priority = services_.scheduler.make_priority();
   }
   request_turn(retry_state_, kInteractiveWaitTimeout);
+}
+
+Result<void> Runner::renew_turn() {
+  if (retry_state_.pages.empty() || retry_state_.retry_deadline) return {};
+  const MonitorScope lock = writer_.acquire_lock();
+  if (retry_state_.ticket && !retry_state_.ticket->is_waiting()) return {};
+  if (!retry_state_.ticket) request_reservation();
   Result<void> result = wait_for_turn(retry_state_);
   if (!result) retry_state_.ticket.reset();
   return result;
@@ -215,10 +220,9 @@ void Runner::record_interactive_loss(RowTransaction& rows, RetryState retry_stat
   }
   retry_state.has_lost_search |= outcome.is_lost_search || rows.has_stale_search();
   const std::optional<std::uint64_t> signature = find_loss_signature(rows, lost_pages);
-  const bool is_hot =
-      lost_pages == last_lost_pages_ || !retry_state.pages.empty() ||
-      (signature && services_.recent_losses.has_loss(*signature)) ||
-      (!lost_pages.empty() && services_.scheduler.has_reservation(lost_pages.front()));
+  const bool is_hot = lost_pages == last_lost_pages_ || !retry_state.pages.empty() ||
+                      (signature && services_.recent_losses.has_loss(*signature)) ||
+                      (!lost_pages.empty() && services_.scheduler.is_hot_page(lost_pages.front()));
   if (std::exchange(retry_state.is_retry, true) || is_hot || retry_state.is_long()) {
     add_lost_pages(retry_state, outcome);
   }
@@ -286,7 +290,13 @@ Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, RetrySt
        .max_retries = transaction.get_options().max_retries,
        .is_replayed = transaction.get_options().is_replayed},
       placement, [&](PageTransaction& target) -> Result<void> {
-        TRY(run_without_expiry(placement.ticket.get(), [&] { return placer.place_rows(target); }));
+        if (may_lose_early_ && !retry_state.has_reserved) TRY(placer.check_expected_versions());
+        Result<void> placed =
+            run_without_expiry(placement.ticket.get(), [&] { return placer.place_rows(target); });
+        const std::optional<RowPlacer::Conflict>& conflict = placer.get_conflict();
+        placement.has_lost_to_speculation =
+            may_lose_early_ && conflict && conflict->reason.speculation_author;
+        TRY(std::move(placed));
         return write_turn_pages(target, placement.pages);
       });
   if (is_bulk) bulk_turn_policy_.record_placement(/*has_queued=*/!placement.pages.empty());

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "btree/search.h"
 #include "txn/runner.h"
 
 namespace quorate {
@@ -39,6 +40,13 @@ Result<void> Runner::begin_query(Transaction& transaction, std::uint64_t fingerp
   if (std::exchange(retry_state_.defers_turn, false)) return start_turn(*rows);
   if (!is_opening_ || signature_.get_keys().empty()) return {};
   return match_recent_losses(*rows, signature_.get_keys());
+}
+
+// The claim and the sync_logs round then share a round trip.
+void Runner::prepare_opening_statement() {
+  if (!retry_state_.defers_turn || retry_state_.ticket || retry_state_.retry_deadline) return;
+  const MonitorScope lock = writer_.acquire_lock();
+  request_reservation();
 }
 
 // The remaining statements of a transaction that cannot commit would only take time from the
@@ -86,7 +94,25 @@ Result<void> Runner::match_recent_losses(RowTransaction& rows, std::span<const T
     if (!retry_state_.pages.empty()) return start_turn(rows);
   }
   adopt_retry(signature_.hash_all_keys());
-  return start_turn(rows);
+  if (!retry_state_.pages.empty()) return start_turn(rows);
+  for (const TreeKey& key : keys) {
+    TRY(wait_for_expected_version(rows, key));
+  }
+  return {};
+}
+
+// The transaction would lose to a commit that is in progress, or to a retry's reservation.
+Result<void> Runner::wait_for_expected_version(RowTransaction& rows, const TreeKey& key) {
+  ExpectedVersions& expected = services_.scheduler.get_expected_versions();
+  if (!expected.has_loss(signature_.get_opening_statement(), key.tree)) return {};
+  const PageHandle leaf = TRY(find_position(rows.get_pages().get_view(), key.tree, key.key)).page;
+  if (expected.get_version(leaf.id) <= leaf.version) return {};
+  const MonitorScope lock = writer_.acquire_lock();
+  if (TRY(expected.wait_for_version(fiber_, leaf.id)) && TRY(rows.try_replace_snapshot())) {
+    PROBE("txn.waited_for_expected_version");
+  }
+  retry_state_.start_time = writer_.get_context().get_time();
+  return {};
 }
 
 void Runner::adopt_retry(std::uint64_t signature) {
@@ -105,6 +131,9 @@ void Runner::adopt_retry(std::uint64_t signature) {
 Result<void> Runner::start_turn(RowTransaction& rows) {
   if (retry_state_.pages.empty()) return {};
   const MonitorScope lock = writer_.acquire_lock();
+  // The turn may have started during the round of prepare_opening_statement.
+  if (retry_state_.ticket && !services_.scheduler.restart_turn(*retry_state_.ticket))
+    release_turn();
   TRY(renew_turn());
   retry_state_.start_time = writer_.get_context().get_time();
   retry_state_.may_defer_turn &= TRY(rows.try_replace_snapshot());
@@ -117,7 +146,10 @@ std::optional<std::uint64_t> Runner::find_loss_signature(RowTransaction& rows,
     return std::nullopt;
   }
   const TreeKey* const key = signature_.find_key_on_leaf(rows.get_reads(), lost_pages.front());
-  return key != nullptr ? signature_.hash_key(*key) : signature_.hash_all_keys();
+  if (key == nullptr) return signature_.hash_all_keys();
+  services_.scheduler.get_expected_versions().record_loss(signature_.get_opening_statement(),
+                                                          key->tree);
+  return signature_.hash_key(*key);
 }
 
 void Runner::publish_loss(RetryState& retry_state, std::optional<std::uint64_t> signature) {

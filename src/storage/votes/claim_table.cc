@@ -16,8 +16,10 @@ constexpr PageVersion kUnreachableVersion = std::numeric_limits<PageVersion>::ma
 
 }  // namespace
 
-ClaimTable::ClaimTable(NodeContext& context, NoticeBuilder build_notice)
+ClaimTable::ClaimTable(NodeContext& context, VersionAnnouncer& announcer,
+                       NoticeBuilder build_notice)
     : context_(context),
+      announcer_(announcer),
       build_notice_(std::move(build_notice)),
       send_notices_(context.get_loop(), [this] { send_notices(); }) {}
 
@@ -31,6 +33,14 @@ std::optional<Slot> ClaimTable::find_older_claimant(const Record& record, Slot s
     return std::nullopt;
   }
   return oldest.slot;
+}
+
+std::size_t ClaimTable::count_reservations(PageId page, std::optional<Slot> excluded_slot) const {
+  const auto claimants = pages_.find(page);
+  if (claimants == pages_.end()) return 0;
+  return std::ranges::count_if(claimants->second, [&](const Claimant& claimant) {
+    return claimant.claim.purpose == ClaimPurpose::kReservation && claimant.slot != excluded_slot;
+  });
 }
 
 void ClaimTable::mark_changed(PageId page) {
@@ -54,6 +64,7 @@ void ClaimTable::handle(NodeId sender, const ClaimUpdate& update) {
   update_ticks_[update.slot] = context_.get_tick_count();
   for (const PageId page : update.releases) {
     remove_claim(page, update.slot);
+    announcer_.mark_changed(page, update.slot);
   }
   for (const Claim& claim : update.claims) {
     // A renewal also repeats the notice, in case it was lost.
@@ -68,10 +79,13 @@ void ClaimTable::handle(NodeId sender, const ClaimUpdate& update) {
                   .expiry_tick = context_.get_tick_count() + claim.renewal_ticks + kExpiryTicks,
                   .has_turn = previous && previous->has_turn && previous->claim.id == claim.id});
     mark_changed(claim.page);
+    if (claim.purpose != ClaimPurpose::kOther) announcer_.record_claim(claim.page, update.slot);
+    announcer_.mark_changed(claim.page, update.slot);
   }
 }
 
 void ClaimTable::tick() {
+  announcer_.tick();
   for (auto& [page, claimants] : pages_) {
     const auto expired = std::ranges::remove_if(claimants, [&](const Claimant& claimant) {
       return std::min(claimant.expiry_tick, update_ticks_[claimant.slot] + kExpiryTicks) <

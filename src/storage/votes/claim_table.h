@@ -5,7 +5,7 @@
 
 #include <tuple>
 
-#include "protocol/node_context.h"
+#include "storage/votes/version_announcer.h"
 
 namespace quorate {
 
@@ -17,11 +17,15 @@ class ClaimTable {
   using NoticeBuilder =
       absl::AnyInvocable<std::optional<TurnNotice>(const Claim& claim, Slot claimant)>;
 
-  ClaimTable(NodeContext& context, NoticeBuilder build_notice);
+  ClaimTable(NodeContext& context, VersionAnnouncer& announcer, NoticeBuilder build_notice);
 
   // Returns the slot whose claim takes precedence over a record of slot with priority, if any.
   [[nodiscard]] std::optional<Slot> find_older_claimant(const Record& record, Slot slot,
                                                         Priority priority) const;
+
+  // Returns the number of writers, other than excluded_slot, whose retries have reserved page.
+  [[nodiscard]] std::size_t count_reservations(PageId page,
+                                               std::optional<Slot> excluded_slot) const;
 
   // Call when the votes or the version of page change.
   void mark_changed(PageId page);
@@ -53,6 +57,7 @@ class ClaimTable {
   void notify_claimants(Claimants& claimants);
 
   NodeContext& context_;
+  VersionAnnouncer& announcer_;
   NoticeBuilder build_notice_;
   absl::btree_map<PageId, Claimants> pages_;
   // The tick of the last update from each slot.

@@ -16,7 +16,8 @@ VoteTable::VoteTable(NodeContext& context, const PageStore& pages, const VotingF
     : context_(context),
       pages_(pages),
       fence_(fence),
-      claims_(context,
+      announcer_(context, [this](PageId page) { return predict_version(page); }),
+      claims_(context, announcer_,
               [this](const Claim& claim, Slot claimant) { return build_notice(claim, claimant); }) {
 }
 
@@ -79,6 +80,7 @@ void VoteTable::add_votes(Slot slot, HeldAttempt& attempt) {
   for (std::uint32_t index = 0; const Record& record : attempt.records) {
     votes_[record.page].push_back({&attempt, record.base_version, index++, slot, record.kind});
     claims_.mark_changed(record.page);
+    if (record.kind == RecordKind::kWrite) announcer_.mark_changed(record.page, slot);
   }
 }
 
@@ -177,6 +179,7 @@ void VoteTable::handle(const AbortNotice& notice) {
       return vote.attempt == attempt->second.get() && vote.is_announced;
     };
     for (const Record& record : attempt->second->records) {
+      if (record.kind == RecordKind::kWrite) announcer_.mark_changed(record.page, notice.slot);
       if (std::ranges::any_of(find_votes(record.page), is_announced)) {
         announced_writes.try_emplace(record.page, record.base_version);
       }
@@ -191,6 +194,18 @@ void VoteTable::handle(const AbortNotice& notice) {
                     ForeignAbortNotice{page, slot, base_version});
     }
   });
+}
+
+VersionAnnouncer::Prediction VoteTable::predict_version(PageId page) const {
+  PageVersion version = pages_.get_newest_version(page).version;
+  std::optional<Slot> author;
+  for (const Vote& vote : find_votes(page)) {
+    if (vote.kind != RecordKind::kWrite || vote.base_version < version) continue;
+    version = vote.base_version + 1;
+    author = vote.slot;
+  }
+  // A reservation lasts until its own attempt has won its votes.
+  return {.version = version + claims_.count_reservations(page, author), .author = author};
 }
 
 std::optional<TurnNotice> VoteTable::build_notice(const Claim& claim, Slot claimant) const {

@@ -78,10 +78,13 @@ class VoteTable {
                                                          const Record& record) const;
   HeldAttempts::iterator release(Slot slot, HeldAttempts::iterator attempt);
   [[nodiscard]] std::optional<TurnNotice> build_notice(const Claim& claim, Slot claimant) const;
+  // Returns the version of page once its votes and reservations have committed.
+  [[nodiscard]] VersionAnnouncer::Prediction predict_version(PageId page) const;
 
   NodeContext& context_;
   const PageStore& pages_;
   const VotingFence& fence_;
+  VersionAnnouncer announcer_;
   ClaimTable claims_;
   std::array<HeldAttempts, kSlotCount> attempts_;
   PageMap<absl::InlinedVector<Vote, 1>> votes_{kReservedPageCount};

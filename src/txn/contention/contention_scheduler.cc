@@ -133,6 +133,13 @@ void ContentionScheduler::join_queues(const Ticket& ticket, std::span<const Page
   run_queues_.request();
 }
 
+bool ContentionScheduler::restart_turn(Ticket& ticket) {
+  if (ticket.state_ == Ticket::State::kGranted) {
+    ticket.deadline_ = writer_.get_context().get_time() + ticket.turn_duration_;
+  }
+  return !ticket.has_expired();
+}
+
 bool ContentionScheduler::share_turn(Ticket& ticket, AttemptRef attempt) {
   if (ticket.state_ != Ticket::State::kGranted) return false;
   count_small_retry(ticket, -1);
@@ -194,11 +201,15 @@ void ContentionScheduler::replace_claim(PageId page, PageQueue& queue) {
   changed_claims_.insert(page);
 }
 
-std::vector<PageId> ContentionScheduler::find_blocked_pages(const WriteSet& write_set) const {
+std::vector<PageId> ContentionScheduler::find_blocked_pages(const WriteSet& write_set,
+                                                            const Ticket* ticket) const {
+  // A lost vote costs the holder of a reservation no more than a turn on another page would.
+  const bool avoids_rivals = ticket == nullptr || !ticket->is_small_retry_;
   std::vector<PageId> pages;
   for (const PageAccess& access : write_set.pages) {
     const auto queue = queues_.find(access.page);
-    if (queue != queues_.end() && is_blocked(queue->second, write_set.priority, access.kind)) {
+    if (queue != queues_.end() &&
+        is_blocked(queue->second, write_set.priority, access.kind, avoids_rivals)) {
       pages.push_back(access.page);
     }
   }
@@ -221,16 +232,22 @@ bool ContentionScheduler::has_reservation(PageId page) const {
           writer_.get_context().get_tick_count() < queue->second.contention_end_tick);
 }
 
+bool ContentionScheduler::is_hot_page(PageId page) const {
+  const PageVersion version = expected_versions_.get_version(page);
+  return has_reservation(page) || (version > 0 && !has_later_version({page, version}));
+}
+
 void ContentionScheduler::count_small_retry(const Ticket& ticket, int increment) {
   if (!ticket.is_small_retry_) return;
   small_retry_count_ += increment;
   for (const PageId page : ticket.pages_) {
-    small_retry_counts_.at(hash_page(page) % small_retry_counts_.size()) += increment;
+    small_retry_counts_.at((hash_page(page) >> 32U) % small_retry_counts_.size()) += increment;
   }
 }
 
 bool ContentionScheduler::has_small_retry(PageId page) const {
-  if (small_retry_counts_.at(hash_page(page) % small_retry_counts_.size()) == 0) return false;
+  if (small_retry_counts_.at((hash_page(page) >> 32U) % small_retry_counts_.size()) == 0)
+    return false;
   const MonitorScope lock = writer_.acquire_lock();
   const auto queue = queues_.find(page);
   return queue != queues_.end() &&
@@ -254,8 +271,8 @@ bool ContentionScheduler::has_held_page(const WriteSet& write_set) const {
   });
 }
 
-bool ContentionScheduler::is_blocked(const PageQueue& queue, Priority priority,
-                                     RecordKind kind) const {
+bool ContentionScheduler::is_blocked(const PageQueue& queue, Priority priority, RecordKind kind,
+                                     bool avoids_rivals) const {
   // A validation on the holder's writer costs it nothing, and may be its own lock request.
   if (!queue.holders.empty()) return queue.has_other_holder(priority) && kind != RecordKind::kRead;
   if (queue.granted_count > 0) return false;
@@ -263,10 +280,13 @@ bool ContentionScheduler::is_blocked(const PageQueue& queue, Priority priority,
   // it queued instead, the queue of a busy page would never empty.
   const auto& older = queue.exclusive_priorities;
   if (kind != RecordKind::kRead && !older.empty() && *older.begin() < priority) return true;
-  return writer_.get_context().get_tick_count() < queue.contention_end_tick;
+  return avoids_rivals && writer_.get_context().get_tick_count() < queue.contention_end_tick;
 }
 
 void ContentionScheduler::handle(NodeId sender, const TurnNotice& notice) {
+  if (notice.claim_id == kNoClaim)
+    return expected_versions_.record_version(
+        notice.page, notice.version, notice.is_contended ? notice.author : writer_.get_slot());
   const auto entry = queues_.find(notice.page);
   if (entry == queues_.end() || entry->second.claim_id != notice.claim_id) return;
   const NodeContext& context = writer_.get_context();
@@ -325,6 +345,7 @@ void ContentionScheduler::continue_upgrade(Ticket& ticket) {
 }
 
 void ContentionScheduler::handle_page_changes() {
+  expected_versions_.wake_waiters();
   if (!tickets_.empty()) run_queues_.request();
 }
 
@@ -446,6 +467,16 @@ Priority ContentionScheduler::get_claim_priority(const PageQueue& queue) const {
   return std::min(oldest, *queue.holders.begin() - kHolderSeniority);
 }
 
+ClaimPurpose ContentionScheduler::get_claim_purpose(PageId page, const PageQueue& queue) const {
+  const Ticket& ticket = *tickets_.at(queue.get_first_priority());
+  if (ticket.is_small_retry_ && !std::ranges::binary_search(ticket.validated_pages_, page)) {
+    return ClaimPurpose::kReservation;
+  }
+  return ticket.required_version_ && ticket.required_version_->page == page
+             ? ClaimPurpose::kInteractiveCommit
+             : ClaimPurpose::kOther;
+}
+
 void ContentionScheduler::send_claims() {
   if (changed_claims_.empty()) return;
   // The records of a turn must reach the replicas before the release of its claim.
@@ -465,7 +496,7 @@ void ContentionScheduler::send_claims() {
       update.claims.push_back(
           {page, queue.claim_id, get_claim_priority(queue),
            queue.write_count > 0 && !queue.is_downgraded ? RecordKind::kWrite : RecordKind::kRead,
-           std::max(queue.visit_interval_ticks, kRenewalTicks)});
+           std::max(queue.visit_interval_ticks, kRenewalTicks), get_claim_purpose(page, queue)});
     }
     // A large ticket may also have claims at nodes that store none of this tick's pages.
     if (!update.releases.empty() || !update.claims.empty() ||
@@ -476,6 +507,7 @@ void ContentionScheduler::send_claims() {
 }
 
 void ContentionScheduler::tick() {
+  expected_versions_.wake_waiters();
   expire_tickets();
   maintain_queues();
   if (!changed_claims_.empty() || !tickets_.empty()) run_queues_.request();

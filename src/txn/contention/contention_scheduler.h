@@ -8,6 +8,7 @@
 #include <memory>
 #include <vector>
 
+#include "txn/contention/expected_versions.h"
 #include "writer/writer.h"
 
 namespace quorate {
@@ -128,6 +129,9 @@ class ContentionScheduler {
   // pages. Call this before its commit, and wait while Ticket::is_upgrading.
   void exclude_validations(Ticket& ticket);
 
+  // Gives a turn its whole duration from now on. Returns false if it has already expired.
+  bool restart_turn(Ticket& ticket);
+
   // Call once the holder of ticket has submitted attempt. The rest of the turn is shared, and ends
   // when attempt has won its votes. So no other writer gets the pages if it loses on another one.
   // Returns false, and does nothing, if ticket has no turn.
@@ -140,6 +144,9 @@ class ContentionScheduler {
   // writers.
   [[nodiscard]] bool has_reservation(PageId page) const;
 
+  // Like has_reservation, but also holds while the replicas announce the versions of page.
+  [[nodiscard]] bool is_hot_page(PageId page) const;
+
   // Returns the number of tickets with is_small_retry. Thread-safe.
   [[nodiscard]] int get_small_retry_count() const { return small_retry_count_; }
   // Returns whether one of them writes page. Thread-safe, and usually takes no lock.
@@ -149,8 +156,12 @@ class ContentionScheduler {
   [[nodiscard]] bool has_held_page(const WriteSet& write_set) const;
 
   // Returns the pages of write_set for which it should queue instead of being submitted now. That
-  // includes pages for which other writers have competed recently.
-  [[nodiscard]] std::vector<PageId> find_blocked_pages(const WriteSet& write_set) const;
+  // includes pages for which other writers have competed recently. ticket, which may be null, is
+  // that of its transaction.
+  [[nodiscard]] std::vector<PageId> find_blocked_pages(const WriteSet& write_set,
+                                                       const Ticket* ticket) const;
+
+  [[nodiscard]] ExpectedVersions& get_expected_versions() { return expected_versions_; }
 
   void handle(NodeId sender, const TurnNotice& notice);
   void handle_page_changes();
@@ -192,7 +203,8 @@ class ContentionScheduler {
     }
   };
 
-  [[nodiscard]] bool is_blocked(const PageQueue& queue, Priority priority, RecordKind kind) const;
+  [[nodiscard]] bool is_blocked(const PageQueue& queue, Priority priority, RecordKind kind,
+                                bool avoids_rivals) const;
   [[nodiscard]] bool has_later_version(PageRead read) const;
   [[nodiscard]] bool has_page_turn(PageId page, const PageQueue& queue) const;
   // Starts the speculations that ticket needs, and returns whether it can be granted.
@@ -201,6 +213,7 @@ class ContentionScheduler {
   void grant(Ticket& ticket);
   void count_small_retry(const Ticket& ticket, int increment);
   [[nodiscard]] Priority get_claim_priority(const PageQueue& queue) const;
+  [[nodiscard]] ClaimPurpose get_claim_purpose(PageId page, const PageQueue& queue) const;
   void remove(Ticket& ticket);
   // Discards the notices of the page and asks for new ones.
   void replace_claim(PageId page, PageQueue& queue);
@@ -215,6 +228,7 @@ class ContentionScheduler {
   void maintain_queues();
 
   Writer& writer_;
+  ExpectedVersions expected_versions_{writer_};
   DeferredCall run_queues_;
   BatchedCall send_claims_;
   bool has_ended_contended_turn_ = false;

@@ -18,6 +18,7 @@ class TransactionSignature {
 
   void set_opening_statement(std::uint64_t fingerprint) { fingerprint_ = fingerprint; }
   [[nodiscard]] bool has_opening_statement() const { return fingerprint_.has_value(); }
+  [[nodiscard]] std::uint64_t get_opening_statement() const { return fingerprint_.value_or(0); }
 
   // Returns false if key is known already, or if there are too many.
   bool try_add_key(TreeId tree, std::string_view key);

@@ -62,6 +62,23 @@ Result<void> RowPlacer::load_leaves() {
   return {};
 }
 
+Result<void> RowPlacer::check_expected_versions() {
+  const ExpectedVersions& expected = services_.scheduler.get_expected_versions();
+  for (const KeyRead& read : transaction_.get_reads()) {
+    if (read.on_leaf_conflict != kFail || read.mode != ReadMode::kExclusive) continue;
+    for (const PageRead& leaf : read.leaves) {
+      const std::optional<Slot> rival = expected.find_rival(leaf);
+      // A version that has arrived gets the exact check, which admits a split.
+      if (!rival || writer_.get_reader().find_newest_version(leaf.page) != leaf.version) continue;
+      PROBE("txn.lost_to_expected_version");
+      Failure failure = record_conflict(read.tree, leaf.page);
+      conflict_->reason.conflicting_slot = rival;
+      return failure;
+    }
+  }
+  return {};
+}
+
 Result<void> RowPlacer::place_rows(PageTransaction& target) {
   PROBE("txn.placed_rows");
   conflict_.reset();
@@ -376,8 +393,9 @@ void RowPlacer::report_lost_leaves() {
           !find_value(*newest->image, read.range.begin)) {
         return;
       }
-      if (writer_.get_reader().find_newest_version(leaf.page) > leaf.version &&
-          keys_by_leaf.size() < kMaxReportedLeafCount) {
+      const bool is_lost = writer_.get_reader().find_newest_version(leaf.page) > leaf.version ||
+                           services_.scheduler.get_expected_versions().find_rival(leaf);
+      if (is_lost && keys_by_leaf.size() < kMaxReportedLeafCount) {
         keys_by_leaf[{read.tree, leaf.page}].push_back(read.range.begin);
       }
     }

@@ -28,6 +28,10 @@ class RowPlacer {
   // Loads the leaves that the writes go to, because a cache miss would restart place_rows.
   Result<void> load_leaves();
 
+  // Fails with kSerializationFailure if another writer holds a vote on a table leaf that the
+  // transaction writes. That saves the vote round that it would lose.
+  Result<void> check_expected_versions();
+
   // The body of a one-shot transaction. Fails with kSerializationFailure after a conflict.
   Result<void> place_rows(PageTransaction& target);
 

@@ -77,6 +77,10 @@ Result<void> RowTransaction::finish_statement() {
 }
 
 Result<void> RowTransaction::begin_statement(StatementKind kind) {
+  if (lookup_observer_ != nullptr && !has_page_checks() && kind != StatementKind::kRead &&
+      kind != StatementKind::kAdvisoryLock) {
+    lookup_observer_->prepare_opening_statement();
+  }
   // A client that got an error for a granted lock would never unlock. Its next statement can fail.
   if (kind != StatementKind::kAdvisoryLock) TRY(finish_statement());
   if (++statement_count_ == 2 && !options_.is_serializable) {

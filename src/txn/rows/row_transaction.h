@@ -33,6 +33,8 @@ class RowTransaction final : public Transaction {
     virtual ~LookupObserver() = default;
     // Called before a row is read or inserted by key. May call try_replace_snapshot.
     virtual Result<void> handle_lookup(RowTransaction& rows, TreeId tree, std::string_view key) = 0;
+    // Called under READ COMMITTED before the sync_logs round of the first write or lock.
+    virtual void prepare_opening_statement() = 0;
   };
 
   // options and start are as for PageTransaction.

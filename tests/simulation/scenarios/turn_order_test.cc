@@ -54,13 +54,14 @@ class TurnOrderTest : public KeyValueScenario {
     return clients_.emplace_back(writer, get_cluster().find_writer(writer)->engine.create_runner());
   }
 
-  // Returns nullopt if the request is still waiting after kRequestDuration, or else its success.
-  std::optional<bool> send_request(Client& client, const Request& request) {
+  // Returns nullopt if the request is still waiting after timeout, or else its success.
+  std::optional<bool> send_request(Client& client, const Request& request,
+                                   Duration timeout = kRequestDuration) {
     client.result.reset();
     get_cluster().find_writer(client.writer)->clients.spawn([&client, request] {
       client.result = request(client);
     });
-    run_for(kRequestDuration);
+    run_for(timeout);
     return client.result ? std::optional(client.result->has_value()) : std::nullopt;
   }
 
@@ -196,6 +197,77 @@ TEST_F(TurnOrderTest, StatementFailsOnAReservedPageOnlyBesideManyRetries) {
     EXPECT_TRUE(wait_for_success(*retry));
     EXPECT_EQ(send_request(*retry, commit_transaction), true);
   }
+}
+
+// The row has had a loser on writer A, and writer B holds a vote on it.
+class ExpectedVersionTest : public TurnOrderTest {
+ protected:
+  void start_rival() {
+    rival_commit_ = hold<AppendRequest>({kWriterB}, kAnyNode);
+    start(kWriterB, plan_one_shot(increment_row));
+    run_for(5ms);
+  }
+
+  Client& add_former_loser() {
+    Client& client = add_client(kWriterA);
+    lose_twice({&client});
+    EXPECT_EQ(send_request(client, update_row), true);
+    EXPECT_EQ(send_request(client, commit_transaction), true);
+    return client;
+  }
+
+  RuleId rival_commit_{};
+};
+
+TEST_F(ExpectedVersionTest, OpeningStatementStartsAfterACommitInProgress) {
+  Client& client = add_former_loser();
+  start_rival();
+  EXPECT_EQ(send_request(client, update_row, 10ms), std::nullopt);
+  remove_rule(rival_commit_);
+  EXPECT_TRUE(wait_for_success(client));
+  EXPECT_EQ(send_request(client, commit_transaction), true);
+}
+
+TEST_F(ExpectedVersionTest, WaitForAStalledCommitTimesOut) {
+  Client& client = add_former_loser();
+  start_rival();
+  EXPECT_EQ(send_request(client, update_row, 60ms), true);
+  remove_rule(rival_commit_);
+  EXPECT_EQ(send_request(client, commit_transaction), false);
+}
+
+TEST_F(ExpectedVersionTest, CommitFailsWithoutAVoteRound) {
+  Client& client = add_former_loser();
+  EXPECT_EQ(send_request(client, update_row), true);
+  start_rival();
+  const RuleId votes = drop<VoteRequest>({kWriterA}, kAnyNode);
+  EXPECT_EQ(send_request(client, commit_transaction), false);
+  remove_rules({votes, rival_commit_});
+}
+
+TEST_F(TurnOrderTest, RetryClaimsItsPageDuringTheRoundOfItsFirstWrite) {
+  Client& retry = add_client(kWriterA);
+  lose_twice({&retry});
+  const RuleId round = hold<SyncReply>(kAnyNode, {kWriterA});
+  EXPECT_EQ(send_request(retry, update_row), std::nullopt);
+  const TransactionRecord& rival = start(kWriterB, plan_one_shot(increment_row));
+  run_for(kRequestDuration);
+  EXPECT_FALSE(rival.has_ended());
+  remove_rule(round);
+  EXPECT_TRUE(wait_for_success(retry));
+  EXPECT_EQ(send_request(retry, commit_transaction), true);
+}
+
+TEST_F(TurnOrderTest, SlowRoundDoesNotUseUpTheTurnOfARetry) {
+  Client& retry = add_client(kWriterA);
+  lose_twice({&retry});
+  const RuleId round = hold<SyncReply>(kAnyNode, {kWriterA});
+  EXPECT_EQ(send_request(retry, update_row, 3 * kLoserDuration), std::nullopt);
+  remove_rule(round);
+  EXPECT_TRUE(wait_for_success(retry));
+  start(kWriterB, plan_one_shot(increment_row));
+  run_for(kLoserDuration);
+  EXPECT_EQ(send_request(retry, commit_transaction), true);
 }
 
 // A speculation on an outdated notice stalled every chain of its writer for 100 ms.
