@@ -49,7 +49,32 @@ Result<Message> CommandLoop::wait_for_message() {
   }
   Result<Message> message = reader_.peek_message(0);
   reader_.clear_deadline();
+  is_between_commands_ = false;
+  notification_waiter_.wait_until([this] { return !is_sending_notifications_; });
   return message;
+}
+
+void CommandLoop::send_idle_notifications() {
+  if (std::exchange(is_sending_notifications_, true)) return;
+  // The reader notices a lost connection too.
+  while (is_between_commands_ && add_notifications().value_or(false) && writer_.flush()) {
+    writer_.release_memory();
+  }
+  is_sending_notifications_ = false;
+  notification_waiter_.notify();
+}
+
+Result<bool> CommandLoop::add_notifications() {
+  const auto notifications = session_.take_notifications();
+  for (const std::shared_ptr<const ReceivedNotification>& received : notifications) {
+    writer_.add_message(BackendType::kNotificationResponse, [&](std::string& output) {
+      append_big_endian(received->sender_process_id, output);
+      append_string(received->notification.channel, output);
+      append_string(received->notification.payload, output);
+    });
+    TRY(writer_.flush_if_full());
+  }
+  return !notifications.empty();
 }
 
 Result<void> CommandLoop::serve_message(Message message) {
@@ -138,6 +163,7 @@ Result<void> CommandLoop::report_outcome(const Result<void>& outcome) {
 }
 
 Result<void> CommandLoop::send_ready_for_query() {
+  TRY(add_notifications());
   for (const SettingValue& setting : session_.take_changed_settings()) {
     writer_.add_message(BackendType::kParameterStatus, [&](std::string& output) {
       append_string(setting.name, output);
@@ -147,8 +173,12 @@ Result<void> CommandLoop::send_ready_for_query() {
   writer_.add_message(BackendType::kReadyForQuery, [&](std::string& output) {
     output.push_back(static_cast<char>(session_.get_transaction_status()));
   });
-  TRY(writer_.flush());
+  // Notifications that arrive during a flush are not announced again.
+  do {
+    TRY(writer_.flush());
+  } while (TRY(add_notifications()));
   writer_.release_memory();
+  is_between_commands_ = true;
   return {};
 }
 

@@ -7,6 +7,7 @@
 #include "pgwire/copy_transfer.h"
 #include "pgwire/message_reader.h"
 #include "pgwire/message_writer.h"
+#include "runtime/fiber.h"
 #include "sql/session/session.h"
 
 namespace quorate::pgwire {
@@ -42,6 +43,10 @@ class CommandLoop {
   // connection.
   Result<ConnectionState> run();
 
+  // Sends the session's notifications if the client is between commands. Runs on a fiber other than
+  // that of run, which waits for it.
+  void send_idle_notifications();
+
  private:
   struct Batch {
     // Complete messages.
@@ -51,6 +56,8 @@ class CommandLoop {
 
   [[nodiscard]] std::optional<IdleTimeout> get_idle_timeout() const;
   Result<Message> wait_for_message();
+  // Returns whether there were any.
+  Result<bool> add_notifications();
   Result<void> serve_message(Message message);
   Result<void> serve_query(std::string_view body);
   Result<void> serve_batch();
@@ -69,6 +76,10 @@ class CommandLoop {
   const AdmissionPolicy& admission_;
   // After a failed request, the protocol discards every message up to the next Sync.
   bool is_skipping_to_sync_ = false;
+  // No message has arrived since the last ReadyForQuery was sent.
+  bool is_between_commands_ = false;
+  bool is_sending_notifications_ = false;
+  Waiter notification_waiter_;
 };
 
 }  // namespace quorate::pgwire

@@ -127,6 +127,7 @@ Result<void> Connection::start_session(SessionOptions options) {
   options.process_id = cancel_key_.process_id;
   options.client_address = stream_->get_peer_host();
   options.close_connection = std::bind_front(&Connection::terminate, this);
+  options.announce_notifications = [this] { announce_notifications(); };
   session_ = TRY(Session::create(*environment_.database, result_encoder_, options));
   std::move(release_session).Cancel();
   result_encoder_.set_context(session_->get_evaluation_context());
@@ -135,6 +136,15 @@ Result<void> Connection::start_session(SessionOptions options) {
     output.append(cancel_key_.secret);
   });
   return {};
+}
+
+void Connection::announce_notifications() {
+  if (!lifetime_) lifetime_ = std::make_shared<Connection*>(this);
+  environment_.fibers->spawn([lifetime = std::weak_ptr(lifetime_)] {
+    Connection* const connection = lifetime.expired() ? nullptr : *lifetime.lock();
+    if (connection != nullptr && connection->commands_)
+      connection->commands_->send_idle_notifications();
+  });
 }
 
 void Connection::end_session() {

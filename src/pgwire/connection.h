@@ -24,6 +24,8 @@ struct ConnectionEnvironment {
   Authenticator authenticator;
   ConnectionRegistry& registry;
   const AdmissionPolicy& admission;
+  // Runs the fibers of the connections.
+  FiberGroup* fibers;
 };
 
 // One client connection, from accept to close. It is in the registry for its whole lifetime.
@@ -50,6 +52,7 @@ class Connection {
   Result<ConnectionState> serve_startup();
   Result<void> start_session(SessionOptions options);
   void end_session();
+  void announce_notifications();
 
   ConnectionEnvironment& environment_;
   std::unique_ptr<Stream> stream_;
@@ -63,6 +66,8 @@ class Connection {
   // Null until the client has authenticated.
   std::unique_ptr<Session> session_;
   std::optional<CommandLoop> commands_;
+  // A fiber that is yet to send notifications holds a weak reference.
+  std::shared_ptr<Connection*> lifetime_;
 };
 
 }  // namespace quorate::pgwire

@@ -36,6 +36,7 @@ enum class BackendType : char {
   kNegotiateProtocolVersion = 'v',
   kNoData = 'n',
   kNoticeResponse = 'N',
+  kNotificationResponse = 'A',
   kParameterDescription = 't',
   kParameterStatus = 'S',
   kParseComplete = '1',

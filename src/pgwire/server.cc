@@ -37,7 +37,8 @@ struct ConnectionThread {
                     .authenticator = Authenticator(database, options.user, options.password,
                                                    options.cluster_secret),
                     .registry = registry,
-                    .admission = admission},
+                    .admission = admission,
+                    .fibers = &fibers},
         fibers(database.get_loop(), kFiberStackBytes) {}
 
   [[nodiscard]] std::size_t get_connection_count() const { return connection_count; }

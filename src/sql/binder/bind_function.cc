@@ -100,6 +100,7 @@ Result<Expression> make_system_call(StatementState& state,
   if (function.is_volatile) ++state.volatile_call_count;
   if (function.is_writing) state.plan.is_writing = true;
   if (function.name == "setval") state.plan.calls_setval = true;
+  if (function.name == "pg_notify") state.plan.calls_notify = true;
   return Expression{.node = plan::SystemCall{&function},
                     .type = selected.signature.result_type,
                     .operands = std::move(arguments)};

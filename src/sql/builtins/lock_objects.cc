@@ -78,7 +78,9 @@ Result<Value> hash_text(StatementContext& /*context*/, Arguments arguments) {
 struct LockEntry : LockRequest {
   bool is_granted = false;
 
-  [[nodiscard]] bool is_advisory() const { return name.kind != LockKind::kRow; }
+  [[nodiscard]] bool is_advisory() const {
+    return name.kind == LockKind::kAdvisoryBigint || name.kind == LockKind::kAdvisoryPair;
+  }
 };
 
 Result<std::vector<LockEntry>> list_locks(const StatementContext& statement_context) {
@@ -104,7 +106,10 @@ void add_lock_table(SystemObjects& objects) {
   add_virtual_table<Item>(
       objects, {12204, "pg_locks"}, list_locks,
       {{"locktype", kText,
-        [](const Item& item) { return item.is_advisory() ? "advisory" : "tuple"; }},
+        [](const Item& item) {
+          if (item.is_advisory()) return "advisory";
+          return item.name.kind == LockKind::kTable ? "relation" : "tuple";
+        }},
        {"database", kOid, kDatabaseId},
        {"relation", kOid,
         [](const Item& item) {

@@ -77,6 +77,17 @@ Result<Value> set_setting(SessionContext& context, Arguments arguments) {
   return get_setting(context, arguments.first(1));
 }
 
+Result<Value> send_notification(SessionContext& context, Arguments arguments) {
+  const auto get_text = [](const Value& value) {
+    return value.is_null() ? std::string() : std::string(value.get_string());
+  };
+  std::unique_ptr<PendingNotifications>& pending =
+      context.transaction_state.execution.notifications;
+  if (!pending) pending = std::make_unique<PendingNotifications>();
+  TRY(pending->add_notification({get_text(arguments[0]), get_text(arguments[1])}));
+  return make_text("");
+}
+
 Result<Value> sleep_for_seconds(SessionContext& context, Arguments arguments) {
   context.transaction_state.execution.has_slept = true;
   // Nothing wakes a sleeping fiber early, so cancellation is polled.
@@ -277,6 +288,10 @@ void add_session_objects(SystemObjects& objects) {
       make_function("set_config", {kText, kText, kBool}, kText, set_setting, kVolatile);
   set_config.is_strict = false;
   objects.add_function(std::move(set_config));
+  SystemFunction notify =
+      make_function("pg_notify", {kText, kText}, kVoid, send_notification, kWriting);
+  notify.is_strict = false;
+  objects.add_function(std::move(notify));
 
   constexpr ObjectId kSettingsTableId = 12104;
   objects.add_table({.id = kSettingsTableId,

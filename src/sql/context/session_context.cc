@@ -2,6 +2,7 @@
 
 #include "sql/catalog/database_locale.h"
 #include "sql/context/nested_executor.h"
+#include "sql/context/notification_listener.h"
 #include "sql/context/parallel_tasks.h"
 #include "sql/plan/privileges.h"
 
@@ -36,6 +37,7 @@ SessionContext::SessionContext(SharedState& shared_state, ResultSink& result_sin
       runner(shared.transaction_manager.create_runner()),
       independent_runner(runner->create_nested_runner()),
       close_connection(options.close_connection),
+      announce_notifications(options.announce_notifications),
       session_user_name(options.user_name),
       session_role_id(options.role_id) {
   user_name = options.user_name;
@@ -69,6 +71,8 @@ SessionContext::SessionContext(SharedState& shared_state, ResultSink& result_sin
   runner->set_tree_describer(describe_tree);
   independent_runner->set_tree_describer(describe_tree);
 }
+
+SessionContext::~SessionContext() = default;
 
 UniqueId SessionContext::generate_unique_id() {
   return id_generator_.generate_id(shared.transaction_manager.get_writer_epoch(),

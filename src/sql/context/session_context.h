@@ -30,6 +30,8 @@ namespace quorate {
 using PreparedStatementMap = absl::flat_hash_map<std::string, std::shared_ptr<PreparedStatement>>;
 
 class SlotSession;
+class NotificationListener;
+class NotificationPoller;
 
 namespace plpgsql {
 class RoutineCache;
@@ -47,6 +49,8 @@ struct SharedState {
   QueryTemplateCache query_templates{};
   // Null until the first call of a routine.
   std::shared_ptr<plpgsql::RoutineCache> routines{};
+  // Null until the first LISTEN.
+  std::shared_ptr<NotificationPoller> notification_poller{};
   SqlMetricsRecorder metrics{};
   ClockStepDelay clock_step_delay{};
   OutcomeLog& outcomes = writer.outcomes;
@@ -67,7 +71,7 @@ class SessionContext final : public StatementContext, private RoleSwitch {
   SessionContext(SharedState& shared_state, ResultSink& result_sink, const SessionOptions& options);
   SessionContext(const SessionContext&) = delete;
   SessionContext& operator=(const SessionContext&) = delete;
-  ~SessionContext() override = default;
+  ~SessionContext() override;
 
   UniqueId generate_unique_id() override;
   [[nodiscard]] MemoryLimits get_memory_limits(MemoryUse use) const override;
@@ -165,6 +169,9 @@ class SessionContext final : public StatementContext, private RoleSwitch {
   std::optional<std::size_t> portal_write_count;
   // See SessionOptions.
   const std::function<void(const Error&)> close_connection;
+  const std::function<void()> announce_notifications;
+  // Null until the first LISTEN.
+  std::unique_ptr<NotificationListener> listener;
   std::function<std::vector<CursorDescription>()> list_cursors;
   NestedExecutor* nested = nullptr;
   // Null until the session first uses a replication slot. See sql/replication/slot_session.h.

@@ -13,7 +13,9 @@
 #include "sql/catalog/trigger_queue.h"
 #include "sql/context/deferred_checks.h"
 #include "sql/context/deferred_constraints.h"
+#include "sql/context/notification_log.h"
 #include "sql/context/outcome_log.h"
+#include "sql/context/pending_notifications.h"
 #include "sql/context/replay_log.h"
 #include "sql/context/sequence_log.h"
 #include "sql/context/transaction_status.h"
@@ -41,6 +43,8 @@ struct ExecutionState {
   DeferredChecks deferred_checks;
   // Null until a constraint trigger is deferred.
   std::unique_ptr<TriggerQueue> deferred_triggers;
+  // Null until the first pg_notify.
+  std::unique_ptr<PendingNotifications> notifications;
   std::vector<PostCommitTask> post_commit_tasks;
   // See DdlResult. Those of statements that were rolled back are harmless.
   std::vector<ObjectId> unlocked_table_ids;
@@ -96,6 +100,8 @@ struct TransactionState {
   std::shared_ptr<const OpenSnapshot> imported_snapshot;
   // Set once any execution has asked for it.
   std::optional<TransactionId> id;
+  // Set once any execution has tried to commit notifications.
+  std::optional<NotificationLane> notification_lane;
   // OutcomeLog::get_release_count before the snapshot.
   std::uint64_t release_count_at_start = 0;
   // When an execution with a writing statement first tried to commit.

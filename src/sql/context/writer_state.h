@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "sql/context/exported_snapshots.h"
+#include "sql/context/notification_log.h"
 #include "sql/context/outcome_log.h"
 #include "sql/context/scan_registry.h"
 #include "sql/context/session_registry.h"
@@ -20,11 +21,14 @@ struct SharedState;
 struct WriterState {
   // Background work runs on loop.
   WriterState(EventLoop& loop, TransactionManager& transaction_manager)
-      : outcomes(loop, transaction_manager), locks(loop, transaction_manager) {}
+      : outcomes(loop, transaction_manager),
+        locks(loop, transaction_manager),
+        notifications(loop, transaction_manager) {}
 
   MemoryPool memory_pool;
   OutcomeLog outcomes;
   LockManager locks;
+  NotificationLog notifications;
   SessionRegistry sessions;
   ScanRegistry scans;
   ExportedSnapshots exported_snapshots;

@@ -13,8 +13,9 @@
 namespace quorate {
 namespace {
 
-// The lock mode of a plain SELECT.
-constexpr int kAccessShareLockMode = 1;
+// The values of LockStmt::mode grow with the strength of the lock.
+constexpr int kShareUpdateExclusiveLockMode = 4;
+constexpr int kShareLockMode = 5;
 
 template <typename Body>
 Result<ast::UtilityStatement> wrap_statement(Result<Body> body) {
@@ -215,11 +216,15 @@ Result<ast::NoOperation> convert_alter_view(const AlterTableStmt& statement) {
   return result;
 }
 
-Result<ast::NoOperation> convert_lock(const LockStmt& statement) {
-  TRY(reject_unsupported(
-      {{statement.mode != kAccessShareLockMode, "LOCK TABLE in a mode other than ACCESS SHARE"}}));
-  return ast::NoOperation{.tables = TRY(convert_table_names(statement.relations)),
-                          .tag = "LOCK TABLE"};
+Result<ast::UtilityStatement> convert_lock(const LockStmt& statement) {
+  using Mode = ast::LockTables::Mode;
+  ast::LockTables lock{.tables = TRY(convert_table_names(statement.relations)),
+                       .is_conditional = statement.nowait};
+  if (statement.mode < kShareUpdateExclusiveLockMode)
+    return ast::UtilityStatement{ast::NoOperation{std::move(lock.tables), "LOCK TABLE"}};
+  if (statement.mode == kShareUpdateExclusiveLockMode) lock.mode = Mode::kMaintenance;
+  if (statement.mode == kShareLockMode) lock.mode = Mode::kShare;
+  return ast::UtilityStatement{std::move(lock)};
 }
 
 }  // namespace
@@ -284,13 +289,19 @@ Result<ast::UtilityStatement> convert_utility_statement(const Node* node,
     case T_VacuumStmt:
       return wrap_statement(convert_vacuum(cast_node<VacuumStmt>(node)));
     case T_LockStmt:
-      return wrap_statement(convert_lock(cast_node<LockStmt>(node)));
+      return convert_lock(cast_node<LockStmt>(node));
     case T_CreateExtensionStmt:
       return convert_create_extension(cast_node<CreateExtensionStmt>(node));
     case T_CheckPointStmt:
       return Statement{ast::NoOperation{.tag = "CHECKPOINT"}};
     case T_UnlistenStmt:
-      return Statement{ast::NoOperation{.tag = "UNLISTEN"}};
+      return Statement{ast::Listen{
+          .channel = copy_string(cast_node<UnlistenStmt>(node).conditionname), .is_removal = true}};
+    case T_ListenStmt:
+      return Statement{ast::Listen{.channel = cast_node<ListenStmt>(node).conditionname}};
+    case T_NotifyStmt:
+      return Statement{ast::Notify{cast_node<NotifyStmt>(node).conditionname,
+                                   copy_string(cast_node<NotifyStmt>(node).payload)}};
     default:
       std::optional<ast::DdlStatement> ddl = TRY(convert_ddl_statement(node, statement_text));
       if (!ddl) return make_unsupported_error(get_command_name(statement_text));

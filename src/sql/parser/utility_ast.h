@@ -105,8 +105,8 @@ struct CloseCursor {
   std::string name;
 };
 
-// A statement whose effect in PostgreSQL always holds here: VACUUM, ANALYZE, CHECKPOINT, UNLISTEN
-// and LOCK TABLE IN ACCESS SHARE MODE.
+// A statement whose effect in PostgreSQL always holds here: VACUUM, ANALYZE, CHECKPOINT, and
+// LOCK TABLE in the modes that queries and writes take there.
 struct NoOperation {
   // These must exist.
   std::vector<QualifiedName> tables;
@@ -124,10 +124,37 @@ struct DoBlock {
   std::string body;
 };
 
+// LISTEN or UNLISTEN.
+struct Listen {
+  // Empty for UNLISTEN *.
+  std::string channel;
+  bool is_removal = false;
+};
+
+struct Notify {
+  std::string channel;
+  std::string payload;
+};
+
+struct LockTables {
+  enum class Mode : std::uint8_t {
+    // SHARE UPDATE EXCLUSIVE, which permits concurrent writes.
+    kMaintenance,
+    kShare,
+    // SHARE ROW EXCLUSIVE and above.
+    kExclusive,
+  };
+
+  std::vector<QualifiedName> tables;
+  Mode mode = Mode::kExclusive;
+  bool is_conditional = false;
+};
+
 struct UtilityStatement {
   std::variant<DdlStatement, BeginTransaction, EndTransaction, SavepointCommand, SetSettings,
                ShowSetting, Prepare, Execute, Deallocate, Discard, DeclareCursor, Fetch,
-               CloseCursor, SetConstraints, NoOperation, SetInitialSetting, DoBlock>
+               CloseCursor, SetConstraints, NoOperation, SetInitialSetting, DoBlock, Listen, Notify,
+               LockTables>
       body;
 };
 

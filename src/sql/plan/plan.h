@@ -78,6 +78,7 @@ struct Plan {
   // Modifies, locks rows or calls a SystemFunction that writes.
   bool is_writing = false;
   bool calls_setval = false;
+  bool calls_notify = false;
   // The statement is a CALL. Each of its columns is assigned to the parameter at this index, if its
   // argument is one.
   std::optional<std::vector<std::optional<std::uint32_t>>> call_outputs;
@@ -102,6 +103,8 @@ struct Plan {
   [[nodiscard]] bool has_nested_writes() const {
     return calls_volatile_routine || fires_before_triggers;
   }
+  // Returns whether a function of the statement can write to its transaction.
+  [[nodiscard]] bool has_writing_call() const { return calls_volatile_routine || calls_notify; }
   // Returns whether anything reads at the snapshot of this statement.
   [[nodiscard]] bool uses_snapshot() const { return !accesses.empty() || calls_stable_routine; }
 };

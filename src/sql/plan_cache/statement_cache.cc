@@ -31,7 +31,7 @@ bool is_writing(const ast::Query& query) {
 StatementEffect get_plan_effect(const CachedPlan& cached) {
   using enum StatementEffect;
   const Plan& plan = *cached.plan;
-  if (plan.calls_volatile_routine && plan.explain_mode != ExplainMode::kPlan) return kWrite;
+  if (plan.has_writing_call() && plan.explain_mode != ExplainMode::kPlan) return kWrite;
   if (cached.kind == StatementKind::kRead)
     return assigns_transaction_id(plan) ? kSideEffect : kRead;
   return cached.kind == StatementKind::kLocking || plan.is_modifying ? kWrite : kSideEffect;
@@ -43,6 +43,9 @@ StatementEffect classify_utility(const ast::UtilityStatement& statement) {
                         [](const ast::DdlStatement&) { return kWrite; },
                         [](const ast::SetInitialSetting&) { return kWrite; },
                         [](const ast::DoBlock&) { return kWrite; },
+                        [](const ast::Notify&) { return kWrite; },
+                        [](const ast::LockTables&) { return kWrite; },
+                        [](const ast::Listen&) { return kNone; },
                         // Refined when the prepared statement is known.
                         [](const ast::Execute&) { return kWrite; },
                         [](const ast::BeginTransaction&) { return kBegin; },
@@ -171,10 +174,11 @@ bool ParsedStatement::is_replayable() const {
     return savepoint->kind != ast::SavepointCommand::Kind::kRollBack;
   }
   // The statements of DO are recorded one by one. Equal results then imply an equal control flow.
-  if (find_utility<ast::DoBlock>() != nullptr) return true;
-  return has_plan() || is_any_utility<ast::BeginTransaction, ast::EndTransaction, ast::SetSettings,
-                                      ast::ShowSetting, ast::Prepare, ast::Execute, ast::Deallocate,
-                                      ast::Fetch, ast::CloseCursor, ast::NoOperation>();
+  if (is_any_utility<ast::DoBlock, ast::Notify>()) return true;
+  return has_plan() ||
+         is_any_utility<ast::BeginTransaction, ast::EndTransaction, ast::SetSettings,
+                        ast::ShowSetting, ast::Prepare, ast::Execute, ast::Deallocate, ast::Fetch,
+                        ast::CloseCursor, ast::NoOperation, ast::Listen>();
 }
 
 bool ParsedStatement::has_plan() const {

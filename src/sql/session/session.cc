@@ -2,6 +2,7 @@
 
 #include "base/prefetch.h"
 #include "sql/replication/slot_session.h"
+#include "sql/context/notification_listener.h"
 #include "sql/session/database.h"
 #include "sql/session/extended_query.h"
 #include "sql/session/initial_settings.h"
@@ -119,6 +120,12 @@ std::vector<SettingValue> Session::take_changed_settings() {
     if (name == "application_name") state_->activity.set_application_name(value);
   }
   return changes;
+}
+
+ReceivedNotifications Session::take_notifications() {
+  const std::unique_ptr<NotificationListener>& listener = state_->context.listener;
+  if (!listener || get_transaction_status() != TransactionStatus::kIdle) return {};
+  return listener->take_notifications();
 }
 
 const EvaluationContext& Session::get_evaluation_context() const {

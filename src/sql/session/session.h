@@ -10,6 +10,7 @@
 
 #include "base/result.h"
 #include "runtime/event_loop.h"
+#include "sql/context/notification.h"
 #include "sql/context/result_sink.h"
 #include "sql/context/transaction_status.h"
 #include "sql/session/request.h"
@@ -74,6 +75,9 @@ class Session {
 
   // Returns the ParameterStatus values that changed since the last call: at first, all of them.
   std::vector<SettingValue> take_changed_settings();
+
+  // Returns the notifications for the client, or none while a transaction is open.
+  std::vector<std::shared_ptr<const ReceivedNotification>> take_notifications();
 
   // For formatting values. The reference stays valid and follows SET.
   [[nodiscard]] const EvaluationContext& get_evaluation_context() const;

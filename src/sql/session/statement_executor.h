@@ -82,6 +82,9 @@ class StatementExecutor {
   Result<CommandTag> execute_utility(const ast::SetConstraints& statement, Portal& portal);
   Result<CommandTag> execute_utility(const ast::DoBlock& statement, Portal& portal);
   Result<CommandTag> execute_utility(const ast::NoOperation& statement, Portal& portal);
+  Result<CommandTag> execute_utility(const ast::Listen& statement, Portal& portal);
+  Result<CommandTag> execute_utility(const ast::Notify& statement, Portal& portal);
+  Result<CommandTag> execute_utility(const ast::LockTables& statement, Portal& portal);
 
   SessionContext& context_;
   TransactionController& transactions_;

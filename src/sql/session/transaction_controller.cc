@@ -10,6 +10,7 @@
 #include "runtime/fiber.h"
 #include "sql/catalog/relation_uses.h"
 #include "sql/catalog/system_trees.h"
+#include "sql/context/notification_listener.h"
 #include "sql/context/replaced_counters.h"
 #include "sql/ddl/post_commit.h"
 #include "sql/ddl/schema_proposal.h"
@@ -184,7 +185,7 @@ Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(PreparedS
   for (std::optional<StatementKind> kind; kind < plan->kind;) {
     kind = plan->kind;
     if (state_.has_only_queries &&
-        (plan->plan->calls_volatile_routine ||
+        (plan->plan->has_writing_call() ||
          (kind != StatementKind::kRead && plan->plan->uses_snapshot()))) {
       TRY(require_current_data());
     }
@@ -219,6 +220,18 @@ Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(PreparedS
   }
   TRY(record_plan(*plan->plan));
   return plan;
+}
+
+Result<void> TransactionController::begin_table_lock() {
+  const bool follows_write = state_.execution.has_writing_statement;
+  TRY(begin_statement(StatementKind::kLocking));
+  state_.execution.has_read_tables = true;
+  const std::uint64_t fingerprint = std::hash<std::string_view>()("LOCK TABLE");
+  record_statement(fingerprint);
+  if (!follows_write || !is_interactive() || !get_options().is_read_committed) return {};
+  context_.used_trees.retain_snapshot(*context_.transaction);
+  return context_.transaction->begin_query(
+      {.fingerprint = fingerprint, .may_move = may_move_snapshot(), .is_strong = true});
 }
 
 Result<void> TransactionController::record_plan(const Plan& plan) {
@@ -461,7 +474,9 @@ Result<void> TransactionController::commit() {
   Result<void> result = state_.id ? acquire_snapshot() : Result<void>();
   if (result && interactive_transaction_) result = commit_interactive();
   const std::vector<PostCommitTask> tasks = std::exchange(state_.execution.post_commit_tasks, {});
+  const bool has_notified = result && state_.execution.notifications;
   end_transaction(result.has_value());
+  if (has_notified && context_.listener) context_.listener->receive_own_notifications();
   for (const PostCommitTask& task : tasks) {
     if (!result) break;
     result = run_post_commit_task(task, context_.shared.transaction_manager, *context_.runner,
@@ -580,12 +595,28 @@ Result<void> TransactionController::prepare_commit() {
   TRY(validate_locks());
   if (!context_.changes.is_empty())
     context_.changes.finish_record(*context_.transaction, context_.read_clock());
+  if (state_.execution.notifications) TRY(write_notifications());
   if (!state_.id) return {};
   context_.runner->exclude_from_reservation(get_lane_tree(*state_.id));
   return context_.shared.outcomes.record_commit(*context_.transaction, *state_.id);
 }
 
-void TransactionController::release_transaction_id(TransactionOutcome outcome) {
+Result<void> TransactionController::write_notifications() {
+  const std::span<const Notification> notifications = state_.execution.notifications->get_all();
+  if (notifications.empty()) return {};
+  NotificationLog& log = context_.shared.writer.notifications;
+  if (!state_.notification_lane) state_.notification_lane = log.lease_lane();
+  context_.runner->exclude_from_reservation(get_notification_tree(context_.writer_slot));
+  return log.write_batch(*context_.transaction, *state_.notification_lane, context_.process_id,
+                         notifications);
+}
+
+void TransactionController::release_leases(TransactionOutcome outcome) {
+  // A lane whose commit may still happen has no defined order, and is not used again.
+  if (const auto lane = std::exchange(state_.notification_lane, {});
+      lane && outcome != TransactionOutcome::kInProgress) {
+    context_.shared.writer.notifications.release_lane(*lane);
+  }
   if (const std::optional<TransactionId> id = std::exchange(state_.id, {})) {
     context_.shared.outcomes.release_id(*id, outcome);
   }
@@ -595,7 +626,7 @@ Result<void> TransactionController::finish_commit(Result<void> result) {
   if (const auto start = std::exchange(state_.commit_start, {}); start && result) {
     context_.shared.metrics.record_commit(context_.shared.loop.get_time() - *start);
   }
-  release_transaction_id(get_outcome(result));
+  release_leases(get_outcome(result));
   if (state_.execution.has_writing_statement) {
     append_abandoned_proposals(context_.shared.transaction_manager,
                                *state_.execution.snapshot_catalog, state_.proposal_ids);
@@ -662,7 +693,7 @@ void TransactionController::discard_transaction() {
   if (is_interactive() && state_.has_lost) context_.runner->record_loss(*interactive_transaction_);
   interactive_transaction_.reset();
   context_.runner->release_turn();
-  release_transaction_id(TransactionOutcome::kAborted);
+  release_leases(TransactionOutcome::kAborted);
 }
 
 void TransactionController::end_transaction(bool is_committed) {
@@ -673,6 +704,7 @@ void TransactionController::end_transaction(bool is_committed) {
   context_.release_transaction_locks();
   context_.freezer.end_transaction();
   portals_.end_transaction(is_committed);
+  if (context_.listener) context_.listener->end_transaction(is_committed);
   if (is_committed) {
     context_.settings.commit();
   } else {

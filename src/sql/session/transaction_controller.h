@@ -48,6 +48,8 @@ class TransactionController {
 
   // Acquires a snapshot for one statement. Under READ COMMITTED, that may replace the catalog.
   Result<void> begin_statement(StatementKind kind);
+  // Replaces begin_statement for a LOCK TABLE that reads the rows.
+  Result<void> begin_table_lock();
 
   // Calls begin_statement for the plan of statement, and returns the plan for the resulting
   // catalog.
@@ -124,7 +126,9 @@ class TransactionController {
   void detach_transaction();
   // Checks deferred constraints, and records the outcome if the transaction has an id.
   Result<void> prepare_commit();
-  void release_transaction_id(TransactionOutcome outcome);
+  Result<void> write_notifications();
+  // Releases the transaction id and the notification lane.
+  void release_leases(TransactionOutcome outcome);
   // Releases what prepare_commit has acquired, and returns result.
   Result<void> finish_commit(Result<void> result);
   Result<void> commit_interactive();

@@ -2,6 +2,8 @@
 
 #include <tuple>
 
+#include "sql/context/notification_listener.h"
+
 namespace quorate {
 namespace {
 
@@ -102,6 +104,26 @@ struct LockEntry {
   std::size_t lock_count = 0;
 };
 
+// The notifications themselves start empty in each execution.
+struct NotificationEntry {
+  void save_state(SessionParts parts) {
+    const auto& notifications = parts.context.transaction_state.execution.notifications;
+    notification_count = notifications ? notifications->get_all().size() : 0;
+    change_count = parts.context.listener ? parts.context.listener->get_change_count() : 0;
+  }
+  void roll_back(SessionParts parts) const {
+    const auto& notifications = parts.context.transaction_state.execution.notifications;
+    if (notifications) notifications->roll_back_to(notification_count);
+    reset_execution(parts);
+  }
+  void reset_execution(SessionParts parts) const {
+    if (parts.context.listener) parts.context.listener->roll_back_to(change_count);
+  }
+
+  std::size_t notification_count = 0;
+  std::size_t change_count = 0;
+};
+
 // As in PostgreSQL, a rollback restores neither sequences nor the random generator.
 struct GeneratorEntry {
   static void reset_execution(SessionParts parts) {
@@ -142,7 +164,7 @@ struct UndoLog::Mark {
   std::string name;
   // In the order of undoing. Portals come first, because their cursors read the writes.
   std::tuple<PortalEntry, WriteEntry, SettingEntry, SchemaEntry, ConstraintEntry, LockEntry,
-             GeneratorEntry, StatusEntry, RequestEntry>
+             NotificationEntry, GeneratorEntry, StatusEntry, RequestEntry>
       entries;
 };
 

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "sql/binder/binder.h"
+#include "sql/context/notification_listener.h"
 #include "sql/context/replaced_counters.h"
 #include "sql/ddl/drop.h"
 #include "sql/evaluator/row_expression.h"
@@ -13,6 +14,7 @@
 #include "sql/plpgsql/interpreter.h"
 #include "sql/plpgsql/routine_calls.h"
 #include "sql/session/initial_settings.h"
+#include "sql/session/lock_tables.h"
 #include "sql/session/statement_executor.h"
 #include "sql/table/table_triggers.h"
 
@@ -250,6 +252,7 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::Discard& statem
   context_.settings.restore_snapshot(settings);
   statements_.remove_named_statements();
   if (SessionLocks* locks = context_.find_locks()) locks->release_session_locks();
+  if (context_.listener) context_.listener->remove_all_channels();
   portals_.close_named_portals();
   return CommandTag{"DISCARD ALL"};
 }
@@ -326,6 +329,43 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::NoOperation& st
     TRY(context_.resolve_visible_relation(table.schema, table.name));
   }
   return CommandTag{statement.tag};
+}
+
+Result<CommandTag> StatementExecutor::execute_utility(const ast::Listen& statement,
+                                                      Portal& /*portal*/) {
+  if (!statement.is_removal) {
+    if (!context_.listener) context_.listener = std::make_unique<NotificationListener>(context_);
+    TRY(context_.listener->prepare_channel(statement.channel));
+  }
+  if (context_.listener) context_.listener->add_change(statement.channel, statement.is_removal);
+  return CommandTag{statement.is_removal ? "UNLISTEN" : "LISTEN"};
+}
+
+// A replay repeats the nested query.
+Result<CommandTag> StatementExecutor::execute_utility(const ast::Notify& statement,
+                                                      Portal& /*portal*/) {
+  TRY(context_.check_writable("NOTIFY"));
+  const std::array parameters{Value::from_string(statement.channel),
+                              Value::from_string(statement.payload)};
+  const std::shared_ptr<ParsedStatement> query =
+      TRY(context_.shared.statements.get_statement("SELECT pg_catalog.pg_notify($1, $2)", {}));
+  StatementFrame& frame = *context_.statement;
+  frame.nested_access = TableAccess::kFull;
+  const Result<NestedResult> result = context_.nested->execute_statement(
+      {query, parameters}, [](std::span<const Value>) -> Result<bool> { return true; });
+  frame.nested_access = TableAccess::kRead;
+  return result.map([](const NestedResult&) { return CommandTag{"NOTIFY"}; });
+}
+
+Result<CommandTag> StatementExecutor::execute_utility(const ast::LockTables& statement,
+                                                      Portal& /*portal*/) {
+  if (is_standalone_ && !context_.transaction_state.has_other_statement) {
+    return make_error(ErrorCode::kNoActiveSqlTransaction,
+                      "LOCK TABLE can only be used in transaction blocks");
+  }
+  TRY(portals_.buffer_running_portals());
+  TRY(lock_tables(statement, context_, transactions_));
+  return CommandTag{"LOCK TABLE"};
 }
 
 }  // namespace quorate

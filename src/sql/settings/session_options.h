@@ -31,6 +31,8 @@ struct SessionOptions {
   bool is_replication = false;
   // For pg_terminate_backend. Called on the session's thread, and must not suspend.
   std::function<void(const Error&)> close_connection;
+  // Called likewise when Session::take_notifications may have a new result.
+  std::function<void()> announce_notifications;
   // The remaining startup parameters. They become the values that RESET restores.
   std::vector<SettingValue> settings;
   // Overrides that of StatementContext, so that a small table can take many steps.

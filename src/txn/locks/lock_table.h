@@ -16,13 +16,13 @@
 namespace quorate {
 
 // The values of the advisory kinds are those of pg_locks.objsubid.
-enum class LockKind : std::uint8_t { kRow = 0, kAdvisoryBigint = 1, kAdvisoryPair = 2 };
+enum class LockKind : std::uint8_t { kRow = 0, kAdvisoryBigint = 1, kAdvisoryPair = 2, kTable = 3 };
 
 enum class LockMode : std::uint8_t { kShared, kExclusive };
 
 struct LockName {
   LockKind kind = LockKind::kRow;
-  // The table of a row.
+  // For kRow and kTable.
   std::uint32_t relation_id = 0;
   // For a row, a hash of its key.
   std::uint64_t key = 0;

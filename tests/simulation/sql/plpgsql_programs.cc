@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "tests/simulation/sql/session_programs.h"
+
 namespace quorate::simulation {
 namespace {
 
@@ -43,7 +45,7 @@ constexpr const char* kSchema = R"(
     'UPDATE accounts SET balance = balance + amount WHERE id = account RETURNING amount')";
 
 constexpr const char* kSelectUnauditedStock = R"(
-  SELECT * FROM stock WHERE EXISTS (TABLE pg_trigger) AND
+  SELECT * FROM stock WHERE EXISTS (SELECT FROM pg_trigger WHERE tgname = 'audit') AND
     amount IS DISTINCT FROM (SELECT sum(change) FROM stock_changes WHERE id = stock.id))";
 
 // The function writes the table that its caller scans.
@@ -107,11 +109,12 @@ Result<void> replace_audit_trigger(SqlClient& client, const SqlDataset& /*datase
 Result<void> create_tables(SqlClient& client, const SqlDataset& dataset) {
   TRY(get_sql_workload().create_tables(client, dataset));
   TRY(client.query(fmt::format("DO $schema$ BEGIN {}; END $schema$", kSchema)));
-  return {};
+  return create_session_tables(client);
 }
 
 Result<void> verify_tables(SqlClient& client, const SqlDataset& dataset) {
   TRY(get_sql_workload().verify_tables(client, dataset));
+  TRY(verify_session_tables(client));
   return expect_no_rows(client, kSelectUnauditedStock);
 }
 
@@ -123,6 +126,7 @@ std::vector<SqlProgram> list_programs() {
   programs.push_back({"change_stock", change_stock, 1, ""});
   programs.push_back({"merge_rows", merge_rows, 1, "23505 23514"});
   programs.push_back({"replace_audit_trigger", replace_audit_trigger, 0.3, ""});
+  std::ranges::copy(get_session_programs(), std::back_inserter(programs));
   return programs;
 }
 

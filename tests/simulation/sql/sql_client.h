@@ -37,6 +37,8 @@ class SqlClient {
   // Returns the rows of sql.
   Result<Transcript> query(std::string sql);
 
+  [[nodiscard]] Session& get_session() const { return session_.get_session(); }
+
   SqlHistory& history;
   SqlClientState& state;
   Random& random = state.random;

@@ -207,7 +207,7 @@ TEST_F(SchemaChangeTest, UnsupportedStatementsNameTheirFeature) {
            {"create or replace rule r as on insert to t do nothing", "CREATE OR REPLACE RULE"},
            {"CREATE TEMP TABLE t ()", "temporary"},
            {"CREATE TABLE t (a int UNIQUE DEFERRABLE)", "deferrable"},
-           {"LOCK items", "LOCK TABLE"}}) {
+           {"CLUSTER items", "CLUSTER"}}) {
     EXPECT_THAT(session_.execute_query(sql), has_responses("ERROR 0A000")) << sql;
     EXPECT_THAT(session_.last_error.message, HasSubstr(feature));
   }

@@ -223,5 +223,56 @@ TEST_F(SessionLocksTest, FailedReplayReleasesTheSessionLockThatOnlyItAcquired) {
   EXPECT_THAT(session_.select_rows("TABLE pg_locks"), has_responses());
 }
 
+TEST_F(SessionLocksTest, TableLockWaitsForItsHolderAndThenSeesItsCommit) {
+  const std::string insertion = "LOCK results; INSERT INTO results SELECT count(*) FROM results";
+  for (const char* start : {"", "BEGIN;", "BEGIN ISOLATION LEVEL READ COMMITTED; LOCK jobs;"}) {
+    peer_.run_statements("BEGIN;" + insertion);
+    const PendingResult waiter = start_query(session_, start + insertion);
+    EXPECT_TRUE(waiter->empty());
+    peer_.run_statements("COMMIT");
+    EXPECT_EQ(wait_for_last_response(waiter), "INSERT 0 1") << start;
+    EXPECT_EQ(session_.execute_query("COMMIT").back(), "COMMIT") << start;
+  }
+  EXPECT_THAT(session_.select_rows("TABLE results ORDER BY 1"),
+              has_responses("0", "1", "2", "3", "4", "5"));
+}
+
+TEST_F(SessionLocksTest, OnlyShareTableLocksAreCompatible) {
+  peer_.run_statements("BEGIN; LOCK jobs IN SHARE MODE");
+  EXPECT_THAT(session_.select_rows("SELECT locktype, relation::regclass, mode FROM pg_locks"),
+              has_responses("relation|jobs|ShareLock"));
+  for (const char* mode : {"SHARE UPDATE EXCLUSIVE", "SHARE ROW EXCLUSIVE", "ACCESS EXCLUSIVE"}) {
+    EXPECT_EQ(
+        session_.execute_query(fmt::format("LOCK jobs IN {} MODE NOWAIT; SELECT", mode)).back(),
+        "ERROR 55P03");
+  }
+  session_.run_statements("BEGIN; LOCK jobs IN SHARE MODE NOWAIT; INSERT INTO results VALUES (1)");
+  session_.run_statements("COMMIT");
+  peer_.run_statements("COMMIT");
+  EXPECT_EQ(session_.execute_query("LOCK jobs").back(), "ERROR 25P01");
+}
+
+TEST_F(SessionLocksTest, ConcurrentWriteFailsTheHolderOfATableLock) {
+  for (const char* isolation : {"REPEATABLE READ", "READ COMMITTED"}) {
+    for (const char* mode : {"SHARE", "EXCLUSIVE"}) {
+      for (const char* write :
+           {"INSERT INTO jobs VALUES (9)", "UPDATE jobs SET run_count = 1 WHERE id = 9",
+            "DELETE FROM jobs WHERE id = 9"}) {
+        for (const char* rest : {"", "TABLE jobs;", "INSERT INTO results VALUES (1);"}) {
+          const bool is_insertion = std::string_view(write).starts_with("INSERT");
+          peer_.run_statements(fmt::format(
+              "DELETE FROM jobs WHERE id = 9; INSERT INTO jobs SELECT 9 WHERE {}", !is_insertion));
+          session_.run_statements(
+              fmt::format("BEGIN ISOLATION LEVEL {}; LOCK jobs IN {} MODE", isolation, mode));
+          peer_.run_statements(write);
+          EXPECT_EQ(session_.execute_query(fmt::format("{} COMMIT", rest)).back(), "ERROR 40001")
+              << isolation << ", " << mode << ", " << write << ", " << rest;
+          session_.execute_query("ROLLBACK");
+        }
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace quorate

@@ -1,0 +1,88 @@
+#include "sql/session/lock_tables.h"
+
+#include <algorithm>
+
+#include "sql/plan/privileges.h"
+
+namespace quorate {
+namespace {
+
+using Mode = ast::LockTables::Mode;
+
+Result<void> check_lock_privilege(const SessionContext& context, ObjectId table_id) {
+  for (const Privilege privilege : {Privilege::kDelete, Privilege::kTruncate}) {
+    if (check_privilege(context, {table_id, privilege})) return {};
+  }
+  return check_privilege(context, {table_id, Privilege::kUpdate});
+}
+
+Result<std::vector<ObjectId>> resolve_table_ids(const ast::LockTables& statement,
+                                                const SessionContext& context) {
+  std::vector<ObjectId> ids;
+  for (const ast::QualifiedName& name : statement.tables) {
+    const Relation relation = TRY(context.resolve_visible_relation(name.schema, name.name));
+    if (get_relation_as<ViewSchema>(relation) != nullptr ||
+        get_relation_as<VirtualTable>(relation) != nullptr) {
+      return make_error(ErrorCode::kFeatureNotSupported,
+                        "LOCK TABLE on a view or system table is not supported in this mode");
+    }
+    const auto* table = get_relation_as<TableSchema>(relation);
+    if (table == nullptr)
+      return make_error(ErrorCode::kWrongObjectType, R"("{}" is not a table)", name.name);
+    TRY(check_lock_privilege(context, table->id));
+    ids.push_back(table->id);
+  }
+  return ids;
+}
+
+Result<void> acquire_named_locks(const ast::LockTables& statement, SessionContext& context,
+                                 std::span<const ObjectId> table_ids) {
+  const LockMode mode = statement.mode == Mode::kShare ? LockMode::kShared : LockMode::kExclusive;
+  for (const ObjectId id : table_ids) {
+    if (TRY(context.get_locks().acquire_advisory_lock({.kind = LockKind::kTable, .relation_id = id},
+                                                      mode, LockScope::kTransaction,
+                                                      statement.is_conditional)))
+      continue;
+    return make_error(ErrorCode::kLockNotAvailable, R"(could not obtain lock on relation "{}")",
+                      context.catalog->find_object<TableSchema>(id)->name);
+  }
+  return {};
+}
+
+Result<void> read_all_rows(SessionContext& context, const TableSchema& table, ReadMode mode) {
+  const IndexSchema& index = table.get_clustered_index();
+  context.used_trees.record_read(table, index);
+  const std::unique_ptr<Cursor> cursor =
+      context.transaction->scan(index.tree, {}, ScanDirection::kForward, mode);
+  while (TRY(cursor->advance())) {
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<void> lock_tables(const ast::LockTables& statement, SessionContext& context,
+                         TransactionController& transactions) {
+  // A read-only transaction validates nothing at its commit.
+  TRY(context.check_writable("LOCK TABLE"));
+  TRY(transactions.acquire_snapshot());
+  std::vector<ObjectId> locked_ids;
+  // A name can stand for another table at the snapshot that follows the wait.
+  for (std::vector<ObjectId> ids;
+       (ids = TRY(resolve_table_ids(statement, context))) != locked_ids;) {
+    TRY(acquire_named_locks(statement, context, ids));
+    locked_ids = std::move(ids);
+    if (context.transaction_state.execution.has_new_lock) TRY(transactions.handle_new_lock());
+    TRY(statement.mode == Mode::kMaintenance ? transactions.acquire_snapshot()
+                                             : transactions.begin_table_lock());
+  }
+  if (statement.mode == Mode::kMaintenance) return {};
+  for (const ObjectId id : locked_ids) {
+    TRY(read_all_rows(
+        context, *context.catalog->find_object<TableSchema>(id),
+        statement.mode == Mode::kShare ? ReadMode::kValidated : ReadMode::kExclusive));
+  }
+  return {};
+}
+
+}  // namespace quorate
