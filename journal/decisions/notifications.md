@@ -17,6 +17,7 @@ every writer. Neither feature may cost anything in a transaction that does not u
 
 Batches are derived entries, which conflict by key, in one tree for each writer slot. Lane ids are random, so the batches that a
 restore or a dead writer leaves cannot hide new ones. Each thread with listeners reads the end of every lane from the page cache every 5 ms.
+The first version failed a migration beside any other sender, because private leaves conflict by leaf. Such transactions now have a second tree.
 
 A writer notes its lanes' ends, waits 30 s and erases the batches before them. That needs no wall clock, and no list of listeners.
 A reader that has not polled for 20 s closes its listeners. The batches of a dead writer stay until its slot next sends a notification.

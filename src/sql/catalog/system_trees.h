@@ -21,9 +21,9 @@ inline constexpr TreeId kDropGuardTree = get_system_tree(6);
 inline constexpr TreeId kScanPlanTree = get_system_tree(7);
 // See sql/catalog/published_table.h.
 inline constexpr TreeId kPublishedTableTree = get_system_tree(64);
-// One for each writer slot. See sql/context/notification_log.h.
+// Two for each writer slot. See sql/context/notification_log.h.
 inline constexpr std::uint64_t kFirstNotificationTreeIndex = 256;
-inline constexpr std::uint8_t kNotificationTreeCount = 16;
+inline constexpr std::uint8_t kNotificationTreeCount = 32;
 // Always empty. See sql/catalog/relation_uses.h.
 inline constexpr std::uint64_t kFirstViewGuardTreeIndex = 512;
 inline constexpr std::uint64_t kViewGuardTreeCount = 256;

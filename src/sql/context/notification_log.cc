@@ -91,25 +91,29 @@ Result<void> erase_batches(TransactionRunner& runner, TreeId tree, NotificationL
   }
 }
 
-Result<std::vector<NotificationLane>> list_lane_ends(TransactionRunner& runner, TreeId tree) {
+Result<std::vector<NotificationLane>> list_lane_ends(TransactionRunner& runner, std::uint8_t slot) {
   std::vector<NotificationLane> ends;
-  TRY(visit_lane_ends(*TRY(runner.begin({})), tree, [&](NotificationLane end) -> Result<void> {
-    ends.push_back(end);
-    return {};
-  }));
+  for (const bool is_separate : {false, true}) {
+    TRY(visit_lane_ends(*TRY(runner.begin({})), get_notification_tree(slot, is_separate),
+                        [&](NotificationLane end) -> Result<void> {
+                          ends.push_back({end.id, end.batch_number, is_separate});
+                          return {};
+                        }));
+  }
   return ends;
 }
 
 }  // namespace
 
-TreeId get_notification_tree(std::uint8_t slot) {
-  return get_system_tree(kFirstNotificationTreeIndex + slot);
+TreeId get_notification_tree(std::uint8_t slot, bool is_separate) {
+  return get_system_tree(kFirstNotificationTreeIndex + std::uint64_t{2} * slot +
+                         (is_separate ? 1 : 0));
 }
 
 Result<LanePositions> read_lane_ends(Transaction& transaction) {
   LanePositions positions;
-  for (std::uint8_t slot = 0; slot < kNotificationTreeCount; ++slot) {
-    TRY(visit_lane_ends(transaction, get_notification_tree(slot),
+  for (std::uint8_t index = 0; index < kNotificationTreeCount; ++index) {
+    TRY(visit_lane_ends(transaction, get_system_tree(kFirstNotificationTreeIndex + index),
                         [&](NotificationLane end) -> Result<void> {
                           positions[end.id] = end.batch_number;
                           return {};
@@ -123,8 +127,8 @@ Result<std::vector<NotificationBatch>> read_batches(
     absl::FunctionRef<bool(const Notification&)> is_needed) {
   std::vector<NotificationBatch> batches;
   LanePositions new_positions;
-  for (std::uint8_t slot = 0; slot < kNotificationTreeCount; ++slot) {
-    const TreeId tree = get_notification_tree(slot);
+  for (std::uint8_t index = 0; index < kNotificationTreeCount; ++index) {
+    const TreeId tree = get_system_tree(kFirstNotificationTreeIndex + index);
     TRY(visit_lane_ends(transaction, tree, [&](NotificationLane end) -> Result<void> {
       new_positions[end.id] = end.batch_number;
       const auto position = positions.find(end.id);
@@ -141,9 +145,10 @@ Result<std::vector<NotificationBatch>> read_batches(
 NotificationLog::NotificationLog(EventLoop& loop, TransactionManager& manager)
     : loop_(loop), manager_(manager), background_fibers_(loop, kBackgroundStackBytes) {}
 
-NotificationLane NotificationLog::lease_lane() {
+NotificationLane NotificationLog::lease_lane(bool is_separate) {
   const MutexLock lock(mutex_);
-  if (free_lanes_.empty()) return {.id = loop_.generate_random()};
+  if (is_separate || free_lanes_.empty())
+    return {.id = loop_.generate_random(), .is_separate = is_separate};
   const NotificationLane lane = free_lanes_.back();
   free_lanes_.pop_back();
   return lane;
@@ -152,7 +157,7 @@ NotificationLane NotificationLog::lease_lane() {
 void NotificationLog::release_lane(NotificationLane lane) {
   {
     const MutexLock lock(mutex_);
-    free_lanes_.push_back({lane.id, lane.batch_number + 1});
+    if (!lane.is_separate) free_lanes_.push_back({lane.id, lane.batch_number + 1});
     has_new_batch_ = true;
     if (std::exchange(is_erasing_, true)) return;
   }
@@ -170,7 +175,7 @@ Result<void> NotificationLog::write_batch(Transaction& transaction, Notification
     last_timestamp_ = batch.timestamp = std::max(batch.timestamp, last_timestamp_ + 1);
   }
   const std::string encoding = encode(batch);
-  const TreeId tree = get_notification_tree(manager_.get_writer_epoch().slot);
+  const TreeId tree = get_notification_tree(manager_.get_writer_epoch().slot, lane.is_separate);
   for (std::size_t offset = 0; offset <= encoding.size(); offset += kChunkBytes) {
     TRY(transaction.write_derived(tree, make_key(lane, offset / kChunkBytes),
                                   std::string_view(encoding).substr(offset, kChunkBytes)));
@@ -180,13 +185,13 @@ Result<void> NotificationLog::write_batch(Transaction& transaction, Notification
 
 void NotificationLog::erase_expired_batches() {
   const std::unique_ptr<TransactionRunner> runner = manager_.create_runner();
-  const TreeId tree = get_notification_tree(manager_.get_writer_epoch().slot);
+  const std::uint8_t slot = manager_.get_writer_epoch().slot;
   while (true) {
     {
       const MutexLock lock(mutex_);
       has_new_batch_ = false;
     }
-    const Result<std::vector<NotificationLane>> ends = list_lane_ends(*runner, tree);
+    const Result<std::vector<NotificationLane>> ends = list_lane_ends(*runner, slot);
     if (const MutexLock lock(mutex_); ends && ends->empty() && !has_new_batch_) {
       is_erasing_ = false;
       return;
@@ -194,7 +199,7 @@ void NotificationLog::erase_expired_batches() {
     sleep_fiber(kNotificationRetention);
     for (const NotificationLane end : ends.value_or(std::vector<NotificationLane>())) {
       // The next round finds what remains.
-      if (!erase_batches(*runner, tree, end)) break;
+      if (!erase_batches(*runner, get_notification_tree(slot, end.is_separate), end)) break;
     }
   }
 }

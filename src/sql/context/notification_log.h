@@ -25,6 +25,9 @@ struct NotificationLane {
   // Random.
   std::uint64_t id = 0;
   std::uint64_t batch_number = 0;
+  // An interactive transaction on private leaves conflicts by leaf. Its lane is therefore used only
+  // once, and is in a second tree, which short transactions do not write.
+  bool is_separate = false;
 };
 
 // A stored format.
@@ -38,7 +41,7 @@ struct NotificationBatch {
 // Maps the id of each lane that has a stored batch to the number of its next one.
 using LanePositions = std::map<std::uint64_t, std::uint64_t>;
 
-[[nodiscard]] TreeId get_notification_tree(std::uint8_t slot);
+[[nodiscard]] TreeId get_notification_tree(std::uint8_t slot, bool is_separate);
 
 // Returns the positions that follow every batch of the snapshot.
 Result<LanePositions> read_lane_ends(Transaction& transaction);
@@ -55,7 +58,7 @@ class NotificationLog {
   // Background work runs on loop.
   NotificationLog(EventLoop& loop, TransactionManager& manager);
 
-  NotificationLane lease_lane();
+  NotificationLane lease_lane(bool is_separate);
   // Requires that the transaction has committed, or never will.
   void release_lane(NotificationLane lane);
 
@@ -63,7 +66,7 @@ class NotificationLog {
                            std::span<const Notification> notifications);
 
  private:
-  // Runs until the tree is empty and unused.
+  // Runs until both trees are empty and unused.
   void erase_expired_batches();
 
   EventLoop& loop_;

@@ -1,8 +1,8 @@
 #include "sql/session/session.h"
 
 #include "base/prefetch.h"
-#include "sql/replication/slot_session.h"
 #include "sql/context/notification_listener.h"
+#include "sql/replication/slot_session.h"
 #include "sql/session/database.h"
 #include "sql/session/extended_query.h"
 #include "sql/session/initial_settings.h"

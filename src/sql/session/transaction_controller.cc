@@ -605,8 +605,11 @@ Result<void> TransactionController::write_notifications() {
   const std::span<const Notification> notifications = state_.execution.notifications->get_all();
   if (notifications.empty()) return {};
   NotificationLog& log = context_.shared.writer.notifications;
-  if (!state_.notification_lane) state_.notification_lane = log.lease_lane();
-  context_.runner->exclude_from_reservation(get_notification_tree(context_.writer_slot));
+  if (!state_.notification_lane)
+    state_.notification_lane =
+        log.lease_lane(is_interactive() && !context_.transaction->get_write_count());
+  context_.runner->exclude_from_reservation(
+      get_notification_tree(context_.writer_slot, /*is_separate=*/false));
   return log.write_batch(*context_.transaction, *state_.notification_lane, context_.process_id,
                          notifications);
 }
