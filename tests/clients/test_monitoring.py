@@ -69,3 +69,12 @@ def test_stalled_disk_raises_alerts_and_every_panel_has_data(
     finally:
         run_cluster_command("fault", "heal")
     wait_until(lambda: query_prometheus("count(quorate_ready == 1) == 8"))
+
+
+def test_pg_stat_database_counts_transactions(dsn):
+    with psycopg.connect(dsn, autocommit=True) as connection:
+        query = "SELECT xact_commit, xact_rollback FROM pg_stat_database WHERE numbackends > 0"
+        commit_count, rollback_count = connection.execute(query).fetchone()
+        connection.execute("UPDATE depots SET name = 'south'")
+        connection.execute("BEGIN; UPDATE depots SET name = 'west'; ROLLBACK")
+        assert connection.execute(query).fetchone() == (commit_count + 2, rollback_count + 1)

@@ -84,9 +84,13 @@ constexpr auto kAddedColumns =
                                      "pg_trigger.tginitdeferred",
                                      "pg_trigger.tgnargs",
                                      "pg_trigger.tgtype",
-                                     "pg_class.relnatts"});
+                                     "pg_class.relnatts",
+                                     "pg_settings.unit",
+                                     "pg_settings.short_desc",
+                                     "pg_settings.vartype",
+                                     "pg_proc.proargdefaults"});
 // How many of them catalog version 4 never had.
-constexpr std::size_t kVersion5ColumnCount = 36;
+constexpr std::size_t kVersion5ColumnCount = 40;
 
 Result<std::vector<ResultColumn>> bind_columns(StatementContext& context, std::string_view sql,
                                                const ViewSchema& view, BindingTrace& trace) {

@@ -7,6 +7,8 @@
 #include "runtime/fiber.h"
 #include "sql/builtins/restore_script.h"
 #include "sql/builtins/sequences_view.h"
+#include "sql/builtins/settings_view.h"
+#include "sql/builtins/statistics_views.h"
 #include "sql/catalog/object_names.h"
 #include "sql/context/session_context.h"
 #include "sql/plan/privileges.h"
@@ -195,22 +197,6 @@ Result<Value> get_transaction_status(SessionContext& context, Arguments argument
   return make_text(kNames[static_cast<std::size_t>(outcome)]);
 }
 
-Result<std::vector<std::vector<Value>>> list_settings(StatementContext& context) {
-  const Settings& settings = static_cast<SessionContext&>(context).settings;
-  std::vector<std::vector<Value>> rows;
-  for (const SettingDefinition& definition : get_setting_definitions()) {
-    const std::string value(TRY(settings.get_setting(definition.name)).value);
-    // The other settings have no fixed default.
-    const bool has_default =
-        definition.parse != nullptr && definition.kind != SettingKind::kTransactionMode;
-    const std::string_view default_value = has_default ? definition.default_value : value;
-    rows.push_back({make_text(definition.name), make_text(value),
-                    make_text(value == default_value ? "default" : "session"),
-                    make_text(default_value)});
-  }
-  return rows;
-}
-
 enum class Behavior : std::uint8_t { kStable, kVolatile, kWriting };
 
 using Implementation = std::function<Result<Value>(SessionContext&, Arguments)>;
@@ -293,15 +279,8 @@ void add_session_objects(SystemObjects& objects) {
   notify.is_strict = false;
   objects.add_function(std::move(notify));
 
-  constexpr ObjectId kSettingsTableId = 12104;
-  objects.add_table({.id = kSettingsTableId,
-                     .namespace_name = std::string(kSystemNamespace),
-                     .name = "pg_settings",
-                     .columns = {{.name = "name", .type = {kText}},
-                                 {.name = "setting", .type = {kText}, .id = 1},
-                                 {.name = "source", .type = {kText}, .id = 2},
-                                 {.name = "boot_val", .type = {kText}, .id = 3}},
-                     .generate_rows = list_settings});
+  add_settings_view(objects);
+  add_statistics_views(objects);
   add_restore_script_table(objects);
   add_sequences_view(objects);
 }

@@ -52,6 +52,8 @@ struct SharedState {
   // Null until the first LISTEN.
   std::shared_ptr<NotificationPoller> notification_poller{};
   SqlMetricsRecorder metrics{};
+  // In the representation of timestamptz.
+  std::int64_t start_timestamp = 0;
   ClockStepDelay clock_step_delay{};
   OutcomeLog& outcomes = writer.outcomes;
   StatementRecorder& statement_recorder = writer.statement_statistics.add_recorder();

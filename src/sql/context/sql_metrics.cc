@@ -20,6 +20,8 @@ void SqlMetricsRecorder::record_error(ErrorCode code) {
 }
 
 void SqlMetricsRecorder::add_to_totals(SqlMetrics& totals) const {
+  totals.committed_count += committed_count_;
+  totals.rolled_back_count += rolled_back_count_;
   const MutexLock lock(mutex_);
   totals.total_commit_microseconds += metrics_.total_commit_microseconds;
   std::ranges::transform(totals.commit_counts, metrics_.commit_counts, totals.commit_counts.begin(),

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cstdint>
 #include <map>
 
@@ -19,6 +20,9 @@ struct SqlMetrics {
   std::uint64_t total_commit_microseconds = 0;
   std::array<std::uint64_t, kCommitDurationBounds.size() + 1> commit_counts{};
   std::map<ErrorCode, std::uint64_t> error_counts;
+  // These include the transactions that only read.
+  std::uint64_t committed_count = 0;
+  std::uint64_t rolled_back_count = 0;
 };
 
 // Thread-safe. Each thread of a writer has its own, so that commits do not contend for the lock.
@@ -26,10 +30,17 @@ class SqlMetricsRecorder {
  public:
   void record_commit(Duration duration);
   void record_error(ErrorCode code);
+  // Only the owning thread may call this.
+  void count_transaction(bool is_committed) {
+    std::atomic<std::uint64_t>& count = is_committed ? committed_count_ : rolled_back_count_;
+    count.store(count.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+  }
 
   void add_to_totals(SqlMetrics& totals) const;
 
  private:
+  std::atomic<std::uint64_t> committed_count_ = 0;
+  std::atomic<std::uint64_t> rolled_back_count_ = 0;
   mutable Mutex mutex_;
   SqlMetrics metrics_ ABSL_GUARDED_BY(mutex_);
 };

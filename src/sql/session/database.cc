@@ -28,6 +28,8 @@ Database::Database(EventLoop& loop, TransactionManager& transaction_manager,
                                            *writer_state_)) {
   writer_state_->threads.push_back(state_.get());
   state_->clock_step_delay.sample_clock(loop);
+  state_->start_timestamp =
+      make_timestamp_from_unix(loop.get_wall_time().time_since_epoch().count());
   add_system_catalog(state_->system_objects);
   add_monitoring_tables(state_->system_objects, transaction_manager);
   add_session_objects(state_->system_objects);

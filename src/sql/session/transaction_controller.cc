@@ -707,6 +707,7 @@ void TransactionController::end_transaction(bool is_committed) {
   context_.release_transaction_locks();
   context_.freezer.end_transaction();
   portals_.end_transaction(is_committed);
+  if (state_.has_statement) context_.shared.metrics.count_transaction(is_committed);
   if (context_.listener) context_.listener->end_transaction(is_committed);
   if (is_committed) {
     context_.settings.commit();

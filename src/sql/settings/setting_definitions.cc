@@ -356,6 +356,12 @@ std::span<const SettingDefinition> get_setting_definitions() {
   return kDefinitions;
 }
 
+std::string convert_to_unit(std::string_view text, std::string_view unit_name) {
+  // The only other text is -1.
+  return std::to_string(
+      parse_amount(text, unit_name == "ms" ? kTimeUnits : kMemoryUnits).value_or(-1));
+}
+
 const SettingDefinition* find_setting_definition(std::string_view name) {
   const auto* definition = std::ranges::find_if(kDefinitions, [&](const SettingDefinition& other) {
     return absl::EqualsIgnoreCase({other.name.data(), other.name.size()},

@@ -87,6 +87,9 @@ inline constexpr std::string_view kServerVersion = "15.0 (Quorate 0.4)";
 // Sorted by name, ignoring case.
 [[nodiscard]] std::span<const SettingDefinition> get_setting_definitions();
 
+// Converts the canonical text of a setting to a number of unit_name, which is "ms" or "kB".
+[[nodiscard]] std::string convert_to_unit(std::string_view text, std::string_view unit_name);
+
 // Ignores the case of name. Returns nullptr if there is no such setting.
 [[nodiscard]] const SettingDefinition* find_setting_definition(std::string_view name);
 

@@ -280,6 +280,26 @@ Result<Value> evaluate_has_schema_privilege(StatementContext& context, Arguments
   return make_value(has_any);
 }
 
+// The arguments are as for has_table_privilege, with a routine. Every role may call a built-in one.
+template <TypeId RoutineType>
+Result<Value> evaluate_has_function_privilege(StatementContext& context, Arguments arguments) {
+  std::optional<ObjectId> role_id = context.role_id;
+  if (arguments.size() == 3) role_id = TRY(resolve_role_id(context, arguments[0].get_string()));
+  const Catalog& catalog = *context.catalog;
+  for (const std::string& name : TRY(split_identifiers(arguments.back().get_string(), ','))) {
+    if (name != "execute") return make_unknown_privilege_error(name);
+  }
+  const Value& routine = arguments.last(2)[0];
+  const Grant grant{RoutineType == kOid ? get_object_id(routine)
+                                        : TRY(context.evaluation.object_names->resolve_oid(
+                                              kRegprocedure, routine.get_string())),
+                    Privilege::kExecute};
+  if (grant.relation_id < kFirstUserObjectId) return make_value(true);
+  if (catalog.find_object<RoutineSchema>(grant.relation_id) == nullptr) return Value();
+  return make_value(role_id ? has_privilege(catalog, *role_id, grant)
+                            : is_granted_to_public(catalog, grant));
+}
+
 // The arguments are a database and a list of privileges. Every role has only CONNECT.
 Result<Value> evaluate_has_database_privilege(StatementContext& context, Arguments arguments) {
   if (arguments[0].get_string() != context.database_name) {
@@ -308,7 +328,14 @@ Result<Value> evaluate_acldefault(StatementContext& context, Arguments arguments
 
 // The catalog tables hold expressions as SQL text already.
 Result<Value> evaluate_get_expr(StatementContext& context, Arguments arguments) {
-  return make_value(TRY(format_visible_expression(context, arguments[0].get_string())));
+  const std::string_view sql = arguments[0].get_string();
+  if (arguments[1].get_integer() != 0)
+    return make_value(TRY(format_visible_expression(context, sql)));
+  // Without a relation, it can be the list in pg_proc.proargdefaults.
+  constexpr std::string_view kPrefix = "ROW(";
+  const std::string row =
+      TRY(format_visible_expression(context, fmt::format("{}{})", kPrefix, sql)));
+  return make_value(row.substr(kPrefix.size(), row.size() - kPrefix.size() - 1));
 }
 
 // As for PostgreSQL's built-in tablespaces, which are the only ones.
@@ -359,6 +386,10 @@ void add_catalog_functions(SystemObjects& objects) {
                 kBool, evaluate_has_table_privilege);
   add_overloads(objects, "has_schema_privilege", {{kText, kText}, {kName, kText, kText}}, kBool,
                 evaluate_has_schema_privilege);
+  add_overloads(objects, "has_function_privilege", {{kOid, kText}, {kName, kOid, kText}}, kBool,
+                evaluate_has_function_privilege<kOid>);
+  add_overloads(objects, "has_function_privilege", {{kText, kText}, {kName, kText, kText}}, kBool,
+                evaluate_has_function_privilege<kText>);
   add_overloads(objects, "has_database_privilege", {{kText, kText}}, kBool,
                 evaluate_has_database_privilege);
   add_overloads(objects, "pg_tablespace_location", {{kOid}}, kText, evaluate_tablespace_location);

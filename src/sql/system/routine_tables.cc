@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "sql/plan/privileges.h"
@@ -105,6 +107,15 @@ std::optional<std::vector<std::string>> format_routine_access(Routine routine,
   return items;
 }
 
+// Returns a list of expressions for pg_get_expr.
+std::optional<std::string> format_defaults(Routine routine) {
+  std::vector<std::string_view> defaults;
+  for (const RoutineParameter& parameter : routine->parameters) {
+    if (!parameter.default_sql.empty()) defaults.push_back(parameter.default_sql);
+  }
+  return make_optional_if(!defaults.empty(), fmt::to_string(fmt::join(defaults, ", ")));
+}
+
 void add_pg_proc(SystemObjects& objects) {
   constexpr double kDefaultCost = 100;
   constexpr double kDefaultRowCount = 1000;
@@ -154,6 +165,7 @@ void add_pg_proc(SystemObjects& objects) {
        {"proallargtypes", *find_array_type(kOid), list_parameters(get_type, has_mode)},
        {"proargmodes", *find_array_type(kChar), list_parameters(get_mode, has_mode)},
        {"proargnames", kTextArray, list_parameters(&RoutineParameter::name, has_name)},
+       {"proargdefaults", kText, format_defaults},
        {"protrftypes", *find_array_type(kOid), kNull},
        {"prosrc", kText, &RoutineSchema::source},
        {"probin", kText, kNull},

@@ -50,7 +50,7 @@ SELECT details[1:2] FROM charges;
 SELECT details[true] FROM charges;
 
 -- unsupported
-TABLE pg_stat_database;
+TABLE pg_stat_wal;
 TABLE information_schema.parameters;
 
 -- A subquery names its column, also through a wildcard.

@@ -279,3 +279,6 @@ INSERT INTO gauge VALUES (touch_gauge(10), 2) ON CONFLICT DO NOTHING;
 INSERT INTO gauge VALUES (try_gauge(1), 2) ON CONFLICT (id) DO UPDATE SET level = 7;
 UPDATE gauge SET level = try_gauge(id) WHERE id = 2;
 SELECT * FROM gauge ORDER BY id;
+
+CREATE FUNCTION with_defaults(a int, b int = 1, c bool = true) RETURNS int LANGUAGE sql AS 'SELECT a';
+SELECT pg_get_expr(proargdefaults, 0) FROM pg_proc WHERE proname IN ('with_defaults', 'try_gauge') ORDER BY proname;

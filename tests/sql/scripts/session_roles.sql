@@ -7,6 +7,13 @@ CREATE VIEW identity AS SELECT current_user = session_user AS is_login, current_
 GRANT SELECT ON identity TO set_role_clerk;
 CREATE FUNCTION count_secrets() RETURNS text SECURITY DEFINER LANGUAGE sql AS 'SELECT concat(count(*), current_user = $$set_role_clerk$$) FROM secret';
 CREATE FUNCTION escape_definer() RETURNS text SECURITY DEFINER LANGUAGE sql AS $$ SELECT set_config('role', 'none', false) $$;
+REVOKE EXECUTE ON FUNCTION escape_definer FROM PUBLIC;
+SELECT proname, has_function_privilege(oid, 'EXECUTE'), has_function_privilege('set_role_clerk', oid, 'execute') FROM pg_proc WHERE proname IN ('count_secrets', 'escape_definer') ORDER BY 1;
+SELECT has_function_privilege('public', 'count_secrets()', 'execute');
+GRANT EXECUTE ON FUNCTION escape_definer TO PUBLIC;
+SET work_mem = '2MB';
+SET lock_timeout = '1min';
+SELECT name, setting, unit, vartype FROM pg_settings WHERE name IN ('work_mem', 'lock_timeout', 'temp_file_limit', 'row_security', 'synchronous_commit', 'server_encoding', 'max_index_keys') ORDER BY 1;
 PREPARE read_secret AS TABLE secret;
 EXECUTE read_secret;
 
