@@ -123,7 +123,8 @@ def make_url(dsn):
 def install_node_modules(package_directory):
     """Installs the dependencies of a package.json on first use, and returns their directory."""
     directory = BUILD_DIRECTORY / "npm" / package_directory.name
-    if not (directory / "node_modules/pg").exists():
+    names = json.loads((package_directory / "package.json").read_text())["dependencies"]
+    if not all((directory / "node_modules" / name).exists() for name in names):
         directory.mkdir(parents=True, exist_ok=True)
         shutil.copy(package_directory / "package.json", directory)
         subprocess.run(

@@ -14,7 +14,7 @@ from servers import PostgresqlOptions, start_postgresql  # noqa: E402
 POSTGRESQL_PORT_OFFSET = 90
 RELATION_NAMES = ["customers", "orders", "order_lines", "audit_log", "revenue", "best_customers",
                   "archive.orders", "archive.open_orders", "visits", "high_pallets",
-                  "pallet_changes"]
+                  "pallet_changes", "scans", "scans_new", "lanes"]
 SEQUENCE_NAMES = ["customers_id_seq", "orders_id_seq", "invoice_numbers", "archive.orders_id_seq"]
 STATE_QUERIES = [
     *(f"TABLE {name} ORDER BY 1, 2" for name in RELATION_NAMES),

@@ -62,6 +62,11 @@ def test_liquibase(run_client, parameters, tool_modules):
     assert run_client("psql", "-XAt", "-c", "SELECT to_regclass('books')") == "\n"
 
 
+def test_pg_boss(run_client, writers):
+    urls = [make_url(writer["dsn"]) for writer in writers]
+    assert run_client("node", TOOLS_DIRECTORY / "pg_boss_test.js", *urls) == "passed\n"
+
+
 def test_laravel_queue_runs_each_job_once(run_client, environment, writers):
     # It deletes a job in a second, ordinary transaction, which it does not retry.
     environment["PGOPTIONS"] = "-c quorate.on_conflict=replay"

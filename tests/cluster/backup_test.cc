@@ -61,7 +61,7 @@ TEST_F(BackupTest, EveryKindOfObjectSurvives) {
       source.execute("SELECT quote_ident(relname) FROM pg_class "
                      "WHERE relkind IN ('r', 'v') AND relnamespace = 'public'::regnamespace"),
       '\n');
-  ASSERT_EQ(relations.size(), 16);
+  ASSERT_EQ(relations.size(), 20);
   for (const std::string& relation : relations) {
     expect_same_result(fmt::format("SELECT count(*) FROM public.{}", relation));
     if (relation == "no_columns") continue;
@@ -81,6 +81,12 @@ TEST_F(BackupTest, EveryKindOfObjectSurvives) {
       "SELECT typname, typnotnull, typdefault, obj_description(t.oid), pg_get_constraintdef(c.oid)"
       " FROM pg_type t LEFT JOIN pg_constraint c ON contypid = t.oid ORDER BY 1, 5");
   expect_same_result("SELECT indexdef FROM pg_indexes ORDER BY 1");
+  expect_same_result(
+      "SELECT relname, inhparent::regclass::text, relpartbound, pg_get_partkeydef(inhparent)"
+      " FROM pg_inherits JOIN pg_class ON oid = inhrelid ORDER BY 1");
+  expect_same_result(
+      "SELECT conrelid::regclass::text, conname, conislocal FROM pg_constraint ORDER BY 1, 2");
+  expect_same_result("INSERT INTO scans (taken) VALUES ('2024-02-02') RETURNING site");
   expect_same_result(
       "SELECT conname, convalidated, pg_get_constraintdef(oid) FROM pg_constraint ORDER BY 1");
   expect_same_result(

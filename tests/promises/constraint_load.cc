@@ -32,6 +32,10 @@ constexpr const char* kSchema = R"(
   CREATE INDEX ON promise_children (code);
   CREATE TABLE promise_notes (code bigint REFERENCES promise_parents (code));
   CREATE INDEX ON promise_notes (code);
+  CREATE TABLE promise_events (
+    code bigint REFERENCES promise_parents (code) ON DELETE CASCADE ON UPDATE CASCADE)
+    PARTITION BY LIST (code);
+  CREATE TABLE promise_other_events PARTITION OF promise_events DEFAULT;
   CREATE TABLE promise_vehicles (id integer PRIMARY KEY);
   INSERT INTO promise_vehicles VALUES (0), (1);
   CREATE TABLE promise_bookings (id bigserial PRIMARY KEY, vehicle_id integer);
@@ -67,6 +71,8 @@ constexpr std::array kRacingStatements = {
     "INSERT INTO promise_notes VALUES ({0})",
     "DELETE FROM promise_notes WHERE code IN ({0}, {1})",
     "SELECT FROM promise_parents WHERE code = {0} FOR SHARE",
+    "INSERT INTO promise_events VALUES ({0})",
+    "DELETE FROM promise_events WHERE code IN ({0}, {1})",
 };
 
 // These are rare, because each aborts the transactions on its table.
@@ -75,6 +81,8 @@ constexpr std::array kSchemaChanges = {
     "CREATE INDEX IF NOT EXISTS promise_revisions ON promise_parents (revision, code)",
     "CREATE UNIQUE INDEX IF NOT EXISTS promise_labels ON promise_children (label, code)",
     "DROP INDEX IF EXISTS promise_revisions, promise_labels",
+    "CREATE TABLE IF NOT EXISTS promise_first_events PARTITION OF promise_events FOR VALUES IN (0)",
+    "DROP TABLE IF EXISTS promise_first_events",
 };
 
 // Returns one row for each violation in its snapshot. Adding 0 keeps a query off the indexes.
@@ -85,11 +93,15 @@ constexpr const char* kViolationQuery = R"(
   GROUP BY label + 0 HAVING count(*) > 1
   UNION ALL
   SELECT 'no parent has code ' || code
-  FROM (SELECT code FROM promise_children UNION ALL SELECT code FROM promise_notes) AS codes
+  FROM (SELECT code FROM promise_children UNION ALL TABLE promise_notes
+        UNION ALL TABLE promise_events) AS codes
   WHERE code NOT IN (SELECT code + 0 FROM promise_parents)
   UNION ALL
   SELECT count(*) || ' bookings of one vehicle' FROM promise_bookings
   GROUP BY vehicle_id + 0 HAVING count(*) > {}
+  UNION ALL
+  SELECT 'an event is in the wrong partition' FROM promise_other_events
+  WHERE code = 0 AND to_regclass('promise_first_events') IS NOT NULL
   UNION ALL
   SELECT count(*) || ' jobs' FROM promise_jobs HAVING count(*) <> {}
   UNION ALL
@@ -118,7 +130,7 @@ constexpr std::array<ExpectedOutcome, 10> kDependentStatements = {{
 }};
 
 bool is_constraint_error(const Error& error) {
-  return error->code == ErrorCode::kUniqueViolation ||
+  return error->code == ErrorCode::kUniqueViolation || error->code == ErrorCode::kCheckViolation ||
          error->code == ErrorCode::kForeignKeyViolation;
 }
 

@@ -17,6 +17,7 @@
 #include "tests/simulation/simulation.h"
 #include "tests/simulation/sql/lock_programs.h"
 #include "tests/simulation/sql/mixed_programs.h"
+#include "tests/simulation/sql/partition_programs.h"
 #include "tests/simulation/sql/plpgsql_programs.h"
 #include "tests/simulation/sql/sql_run.h"
 
@@ -48,7 +49,7 @@ struct Arguments {
     if (runs_mixed) return run_sql_seed(seed, prints_trace, get_mixed_workload());
     if (!runs_sql && !runs_locks) return run_seed(seed, prints_trace);
     return run_sql_seed(seed, prints_trace,
-                        runs_locks ? get_lock_workload() : get_plpgsql_workload());
+                        runs_locks ? get_lock_workload() : get_partition_workload());
   }
 };
 

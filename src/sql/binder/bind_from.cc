@@ -5,6 +5,7 @@
 #include "sql/binder/bind_function.h"
 #include "sql/binder/bind_index.h"
 #include "sql/binder/bind_join.h"
+#include "sql/binder/bind_partitions.h"
 #include "sql/binder/bind_record.h"
 #include "sql/binder/bind_routine.h"
 #include "sql/binder/coercion.h"
@@ -75,6 +76,29 @@ Result<void> prepare_reference(const CommonTableEntry& entry) {
     case kInRecursiveTerm:
     case kBound:
       break;
+  }
+  return {};
+}
+
+// Sets the bound_indexes and the leaf_scans of scan.
+Result<void> bind_scan_indexes(StatementContext& context, plan::TableScan& scan) {
+  const TableSchema& table = *scan.table;
+  for (const IndexSchema& index : table.indexes) {
+    if (!index.is_readable || !index.has_expressions()) continue;
+    if (!TRY(has_current_time_zones(*context.catalog, table, index))) continue;
+    scan.bound_indexes.push_back(TRY(bind_index(context, table, index, scan.first_slot)));
+  }
+  if (!scan.partitions || !table.partitioning) return {};
+  for (const TableSchema* leaf : scan.partitions->get_leaves()) {
+    if (std::ranges::none_of(leaf->indexes, [&](const IndexSchema& index) {
+          return scan.partitions->is_own_index(*leaf, index);
+        })) {
+      continue;
+    }
+    TRY(bind_scan_indexes(
+        context,
+        scan.leaf_scans.emplace_back(plan::TableScan{
+            .table = leaf, .first_slot = scan.first_slot, .partitions = scan.partitions})));
   }
   return {};
 }
@@ -262,7 +286,7 @@ class FromBinder {
           state_.context.catalog->get_namespace_of(relation);
     }
     if (const auto* table = std::get_if<const TableSchema*>(&relation)) {
-      return bind_table(**table, alias);
+      return bind_table(**table, alias, name.is_only);
     }
     if (const auto* view = std::get_if<const ViewSchema*>(&relation)) {
       return bind_view(**view, alias);
@@ -321,16 +345,16 @@ class FromBinder {
     return bind_derived_table(*query, Scope(), name);
   }
 
-  Result<BoundFrom> bind_table(const TableSchema& table, const std::string& name) {
+  Result<BoundFrom> bind_table(const TableSchema& table, const std::string& name, bool is_only) {
     state_.record_access(table.id, QueryCommand::kSelect);
-    BoundFrom result = TRY(make_table_scan(state_, table, name));
+    BoundFrom result = TRY(make_table_scan(state_, table, name, is_only));
     if (state_.trace != nullptr) state_.trace->tables.push_back({table.id, result.first_slot});
     hide_new_columns(table.id, table.columns, result.tables[0].columns);
     if (const std::optional<RowLock> lock = find_row_lock(lock_request_, name)) {
       state_.record_access(table.id, QueryCommand::kUpdate);
       auto& scan = *result.root.get_if<plan::TableScan>();
       scan.skips_locked_rows = lock->policy == RowLockPolicy::kSkipLocked;
-      result.locked_tables.push_back({&table, scan.get_key_slot(), *lock});
+      result.locked_tables.push_back({&table, scan.get_key_slot(), *lock, scan.partitions});
       result.is_locked = true;
     }
     return result;
@@ -448,19 +472,20 @@ Result<BoundFrom> bind_from_clause(StatementState& state, const Scope& outer,
   return result;
 }
 
-Result<BoundFrom> make_table_scan(StatementState& state, const TableSchema& table,
-                                  std::string name) {
+Result<BoundFrom> make_table_scan(StatementState& state, const TableSchema& stored_table,
+                                  std::string name, bool is_only) {
   const Slot first_slot = state.get_next_slot();
-  plan::TableScan scan{.table = &table, .first_slot = first_slot};
-  for (const IndexSchema& index : table.indexes) {
-    if (!index.is_readable || !index.has_expressions()) continue;
-    if (!TRY(has_current_time_zones(*state.context.catalog, table, index))) continue;
-    scan.bound_indexes.push_back(TRY(bind_index(state.context, table, index, first_slot)));
-  }
-  state.allocate_slots(scan.get_value_slot() + 1 - scan.first_slot);
+  plan::TableScan scan{.first_slot = first_slot};
+  if (!is_only) scan.partitions = TRY(bind_partitions(*state.context.catalog, stored_table));
+  const TableSchema& table = scan.partitions ? scan.partitions->get_table() : stored_table;
+  scan.table = &table;
+  TRY(bind_scan_indexes(state.context, scan));
+  state.allocate_slots(scan.get_slot_count());
   ScopeTable scope_table =
       make_scope_table(std::move(name), *state.context.catalog, table, first_slot);
   scope_table.schema = &table;
+  if (scan.partitions)
+    scope_table.system_columns.push_back({"tableoid", scan.get_table_id_slot(), {TypeId::kOid}});
   return make_single_table(make_node(std::move(scan)), std::move(scope_table), first_slot);
 }
 

@@ -30,8 +30,8 @@ Result<BoundFrom> bind_from_clause(StatementState& state, const Scope& outer,
                                    std::span<const ast::FromItem> items,
                                    const LockRequest& lock_request = {});
 
-Result<BoundFrom> make_table_scan(StatementState& state, const TableSchema& table,
-                                  std::string name);
+Result<BoundFrom> make_table_scan(StatementState& state, const TableSchema& stored_table,
+                                  std::string name, bool is_only);
 Result<BoundFrom> make_derived_table(StatementState& state, BoundQuery query, std::string name);
 
 // Has no condition yet.

@@ -6,6 +6,7 @@
 #include "sql/binder/bind_from.h"
 #include "sql/binder/bind_join.h"
 #include "sql/binder/bind_modify.h"
+#include "sql/binder/bind_partitions.h"
 #include "sql/binder/new_row.h"
 #include "sql/plan/traversal.h"
 
@@ -26,6 +27,11 @@ class MergeBinder {
       TRY(bind_clause(clause));
     }
     TRY(finish_updates());
+    for (Modify& action : merge_.merge_actions) {
+      if (action.kind == Modify::Kind::kInsert) continue;
+      action.partitions = merge_.partitions;
+      TRY(bind_leaf_targets(state_, action));
+    }
     return BoundQuery{.root = make_node(std::move(merge_), std::move(rows)), .returns_rows = false};
   }
 
@@ -33,12 +39,14 @@ class MergeBinder {
   Result<Node> bind_search() {
     BoundFrom source = TRY(bind_from_clause(state_, outer_, {&syntax_.source, 1}));
     source_scope_.tables = source.tables;
-    BoundFrom target = TRY(make_table_scan(state_, table_, get_target_name(syntax_.table)));
+    BoundFrom target = TRY(make_table_scan(state_, table_, get_target_name(syntax_.table),
+                                           syntax_.table.name.is_only));
     plan::TableScan& scan = *target.root.get_if<plan::TableScan>();
     scan.is_target = true;
     first_slot_ = scan.first_slot;
     merge_.key_slot = scan.get_key_slot();
     merge_.value_slot = scan.get_value_slot();
+    merge_.partitions = scan.partitions;
     // The clauses that can name the target apply only to rows that have it.
     matched_scope_.tables = source.tables;
     TRY(add_tables(target.tables, matched_scope_.tables));

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "sql/binder/bind_index.h"
+#include "sql/binder/bind_partitions.h"
 #include "sql/binder/bind_record.h"
 #include "sql/binder/bind_select.h"
 #include "sql/binder/binder.h"
@@ -32,6 +33,14 @@ Result<bool> has_routine_in_condition(StatementContext& context, const TableSche
 
 // BEFORE triggers and all WHEN conditions run between the writes of the statement.
 Result<void> record_triggers(StatementState& state, const TableSchema& table, TriggerEvent event) {
+  for (const ObjectId id : list_partition_ids(table)) {
+    const TableSchema& partition = *state.context.catalog->find_object<TableSchema>(id);
+    TRY(record_triggers(state, partition, event));
+    if (event != TriggerEvent::kUpdate) continue;
+    // A row moves to another partition by a deletion and an insertion.
+    TRY(record_triggers(state, partition, TriggerEvent::kDelete));
+    TRY(record_triggers(state, partition, TriggerEvent::kInsert));
+  }
   state.plan.fires_before_triggers |= table.has_before_trigger(event);
   for (const TriggerSchema& trigger : table.triggers) {
     if (!trigger.is_enabled || !trigger.has_event(event)) continue;
@@ -86,6 +95,8 @@ class InsertBinder {
                   .new_row = TRY(row_.finish()),
                   .explicit_columns = explicit_columns_};
     if (insert_.on_conflict) TRY(bind_on_conflict(*insert_.on_conflict, modify));
+    modify.partitions = TRY(bind_partitions(*state_.context.catalog, table_));
+    TRY(bind_leaf_targets(state_, modify, insert_.on_conflict ? &*insert_.on_conflict : nullptr));
     Scope scope{.parent = &outer_};
     if (!insert_.returning.empty()) {
       scope.tables.push_back(make_scope_table(get_target_name(insert_.table),
@@ -265,14 +276,16 @@ template <typename Statement>
 Result<Search> bind_search(StatementState& state, const Scope& outer, const Statement& statement,
                            Modify::Kind kind, QueryCommand command) {
   const TableSchema* table = TRY(resolve_target(state, statement.table.name, command));
-  BoundFrom from = TRY(make_table_scan(state, *table, get_target_name(statement.table)));
+  BoundFrom from = TRY(make_table_scan(state, *table, get_target_name(statement.table),
+                                       statement.table.name.is_only));
   plan::TableScan& scan = *from.root.get_if<plan::TableScan>();
   scan.is_target = true;
   Search search{.scope = {.parent = &outer},
                 .modify = {.kind = kind,
                            .table = table,
                            .key_slot = scan.get_key_slot(),
-                           .value_slot = scan.get_value_slot()},
+                           .value_slot = scan.get_value_slot(),
+                           .partitions = scan.partitions},
                 .first_slot = scan.first_slot};
   if (!statement.from.empty()) {
     from =
@@ -290,6 +303,7 @@ Result<Search> bind_search(StatementState& state, const Scope& outer, const Stat
 
 Result<BoundQuery> finish_search(StatementState& state, Search search,
                                  std::span<const ast::SelectItem> returning) {
+  TRY(bind_leaf_targets(state, search.modify));
   record_target_read(state, *search.modify.table, search.first_slot, search.read_slots);
   return bind_returning(state, search.scope, returning,
                         make_node(std::move(search.modify), std::move(search.root)));
@@ -340,7 +354,8 @@ Result<BoundQuery> bind_update(StatementState& state, const Scope& outer,
   if (row.needs_all_columns()) row.assign_old_values(search.first_slot);
   modify.new_row = TRY(row.finish());
 
-  // RETURNING sees the new values.
+  // RETURNING sees the new values, and the scan knows only the old partition of a row.
+  search.scope.tables[0].system_columns.clear();
   for (const plan::Assignment& assignment : modify.new_row.assignments) {
     const Slot column_index = assignment.slot - modify.new_row.first_slot;
     search.scope.tables[0].columns[column_index].slot = assignment.slot;

@@ -253,7 +253,8 @@ Result<void> check_callable(const RoutineSchema& routine, const ast::FunctionCal
 
 std::vector<const RoutineSchema*> list_candidate_routines(const StatementState& state,
                                                           const ast::FunctionCall& call) {
-  const auto& [schema, name, position] = call.name;
+  const std::string& schema = call.name.schema;
+  const std::string& name = call.name.name;
   std::vector<const RoutineSchema*> routines =
       state.context.catalog->list_routines(schema, name, state.context.get_search_path());
   if (!routines.empty() && schema.empty() && !call.is_procedure &&

@@ -30,6 +30,22 @@ void use_cached_sequence_values(const SystemObjects& objects, Expression& expres
   }
 }
 
+Result<Expression> bind_definition(StatementState& state, const Scope& scope, std::string_view sql,
+                                   Type type) {
+  const Clause clause{.state = state,
+                      .scope = scope,
+                      .name = "a table definition",
+                      .allows_subqueries_and_parameters = false};
+  const StoredSqlScope stored_sql(state.context);
+  Result<Expression> result =
+      bind_expression(clause, TRY(parse_expression(sql))).and_then([&](Expression value) {
+        return coerce_assignment(state, std::move(value), type, "the stored expression");
+      });
+  // The position is in sql, not in the statement.
+  if (!result) result.error()->position = 0;
+  return result;
+}
+
 }  // namespace
 
 NewRowBuilder::NewRowBuilder(StatementState& state, const TableSchema& table)
@@ -45,22 +61,6 @@ Result<std::uint16_t> NewRowBuilder::resolve_column(const ast::ColumnName& colum
                                                   column.name, table_.name));
 }
 
-Result<Expression> NewRowBuilder::bind_stored_expression(const Scope& scope, std::string_view sql,
-                                                         Type type) {
-  const Clause clause{.state = state_,
-                      .scope = scope,
-                      .name = "a table definition",
-                      .allows_subqueries_and_parameters = false};
-  const StoredSqlScope stored_sql(state_.context);
-  Result<Expression> result =
-      bind_expression(clause, TRY(parse_expression(sql))).and_then([&](Expression value) {
-        return coerce_assignment(state_, std::move(value), type, "the stored expression");
-      });
-  // The position is in sql, not in the statement.
-  if (!result) result.error()->position = 0;
-  return result;
-}
-
 Result<Expression> NewRowBuilder::bind_default(std::size_t column_index) {
   const ColumnSchema& column = table_.columns[column_index];
   const std::string_view sql = state_.context.catalog->get_default_sql(column);
@@ -68,7 +68,7 @@ Result<Expression> NewRowBuilder::bind_default(std::size_t column_index) {
   defaults_.resize(table_.columns.size());
   std::optional<Expression>& value = defaults_[column_index];
   if (!value) {
-    value = TRY(bind_stored_expression(Scope(), sql, column.type));
+    value = TRY(bind_definition(state_, Scope(), sql, column.type));
     use_cached_sequence_values(state_.context.catalog->get_system_objects(), *value);
   }
   return *value;
@@ -157,7 +157,8 @@ void NewRowBuilder::assign_old_values(Slot old_first_slot) {
 }
 
 bool NewRowBuilder::needs_all_columns() const {
-  return !table_.checks.empty() || !table_.triggers.empty() ||
+  return !table_.checks.empty() || !table_.triggers.empty() || table_.partitioning ||
+         table_.partitioned_table_id != 0 ||
          std::ranges::any_of(table_.columns, &ColumnSchema::is_generated);
 }
 
@@ -170,13 +171,21 @@ Result<plan::NewRow> NewRowBuilder::finish() {
     if (!column.is_generated()) continue;
     std::erase_if(row_.assignments,
                   [&](const plan::Assignment& other) { return other.slot == get_slot(index); });
-    assign_column(index, TRY(bind_stored_expression(scope, column.generation_sql, column.type)));
+    assign_column(index, TRY(bind_definition(state_, scope, column.generation_sql, column.type)));
   }
-  for (const CheckConstraint& check : table_.checks) {
-    row_.checks.push_back(
-        {&check, TRY(bind_stored_expression(scope, check.sql, plan::kBooleanType))});
-  }
+  row_.checks = TRY(bind_row_checks(state_, table_, row_.first_slot));
   return std::move(row_);
+}
+
+Result<std::vector<plan::RowCheck>> bind_row_checks(StatementState& state, const TableSchema& table,
+                                                    Slot first_slot) {
+  const Scope scope{
+      .tables = {make_scope_table(table.name, *state.context.catalog, table, first_slot)}};
+  std::vector<plan::RowCheck> checks;
+  for (const CheckConstraint& check : table.checks) {
+    checks.push_back({&check, TRY(bind_definition(state, scope, check.sql, plan::kBooleanType))});
+  }
+  return checks;
 }
 
 }  // namespace quorate::binder

@@ -52,7 +52,6 @@ class NewRowBuilder {
  private:
   Result<std::uint16_t> resolve_unassigned_column(const ast::ColumnName& column) const;
   Result<void> bind_assignment(const Clause& clause, const ast::Assignment& assignment);
-  Result<Expression> bind_stored_expression(const Scope& scope, std::string_view sql, Type type);
 
   StatementState& state_;
   const TableSchema& table_;
@@ -61,5 +60,9 @@ class NewRowBuilder {
   // Bound on first use, since each row of VALUES can say DEFAULT.
   std::vector<std::optional<Expression>> defaults_;
 };
+
+// Binds the CHECK constraints of table for a row in the slots from first_slot on.
+Result<std::vector<plan::RowCheck>> bind_row_checks(StatementState& state, const TableSchema& table,
+                                                    Slot first_slot);
 
 }  // namespace quorate::binder

@@ -88,9 +88,14 @@ constexpr auto kAddedColumns =
                                      "pg_settings.unit",
                                      "pg_settings.short_desc",
                                      "pg_settings.vartype",
-                                     "pg_proc.proargdefaults"});
+                                     "pg_proc.proargdefaults",
+                                     "pg_partitioned_table.partattrs",
+                                     "pg_partitioned_table.partcollation",
+                                     "pg_partitioned_table.partdefid",
+                                     "pg_partitioned_table.partexprs",
+                                     "pg_partitioned_table.partnatts"});
 // How many of them catalog version 4 never had.
-constexpr std::size_t kVersion5ColumnCount = 40;
+constexpr std::size_t kVersion5ColumnCount = 45;
 
 Result<std::vector<ResultColumn>> bind_columns(StatementContext& context, std::string_view sql,
                                                const ViewSchema& view, BindingTrace& trace) {

@@ -63,7 +63,8 @@ RestoreOrder::RestoreOrder(const Catalog& catalog) : catalog_(catalog) {
       table_steps_[table->get_clustered_index().id] = {table->id, initial_count};
     }
     for (std::size_t index = 0; index < table->columns.size(); ++index) {
-      if (table->columns[index].identity == IdentityKind::kNone) continue;
+      if (table->columns[index].identity == IdentityKind::kNone || table->partitioned_table_id != 0)
+        continue;
       if (const auto* sequence =
               find_default_sequence(catalog, table->columns[index]).value_or(nullptr)) {
         table_steps_[sequence->id] = {table->id, std::max(index + 1, initial_count)};

@@ -12,6 +12,8 @@
 #include "sql/catalog/column_collation.h"
 #include "sql/catalog/database_locale.h"
 #include "sql/catalog/object_names.h"
+#include "sql/catalog/partition_bounds.h"
+#include "sql/catalog/partitions.h"
 #include "sql/context/session_context.h"
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/relation_references.h"
@@ -20,6 +22,7 @@
 #include "sql/parser/format.h"
 #include "sql/plan/privileges.h"
 #include "sql/system/definitions.h"
+#include "sql/system/partition_tables.h"
 #include "sql/system/routine_definitions.h"
 #include "sql/system/table_builder.h"
 #include "types/enum_type.h"
@@ -71,6 +74,7 @@ class ScriptBuilder {
     add_extensions();
     TRY(add_types());
     TRY(add_tables_and_sequences());
+    TRY(attach_partitions());
     stage_ = "rows";
     add_rows(/*with_relation_names=*/false);
     stage_ = "indexes";
@@ -81,13 +85,16 @@ class ScriptBuilder {
     stage_ = "rows";
     add_rows(/*with_relation_names=*/true);
     stage_ = "constraints";
+    attach_indexes();
     add_steps(late_domain_steps_);
     add_defaults();
     add_unvalidated_constraints();
     add_triggers();
     stage_ = "validation";
-    add_validations();
+    add_validations(/*of_partitioned_tables=*/false);
     add_steps(domain_validations_);
+    stage_ = "partitions";
+    add_validations(/*of_partitioned_tables=*/true);
     stage_ = "comments";
     add_comments();
     stage_ = "publications";
@@ -133,6 +140,49 @@ class ScriptBuilder {
   [[nodiscard]] std::string format_alteration(const TableSchema& table,
                                               std::string_view action) const {
     return fmt::format("ALTER TABLE {} {}", format_object_name(table.id), action);
+  }
+
+  // Leaves the partitions of table unchanged.
+  [[nodiscard]] std::string format_own_alteration(const TableSchema& table,
+                                                  std::string_view action) const {
+    return fmt::format("ALTER TABLE {}{} {}", table.partitioning ? "ONLY " : "",
+                       format_object_name(table.id), action);
+  }
+
+  // Each table precedes its partitions.
+  [[nodiscard]] std::vector<const TableSchema*> list_tables_top_down() const {
+    std::vector<const TableSchema*> tables;
+    for (const TableSchema* table : tables_) {
+      if (table->partitioned_table_id == 0)
+        std::ranges::copy(list_table_hierarchy(catalog_, *table), std::back_inserter(tables));
+    }
+    return tables;
+  }
+
+  // An empty table needs no validation. A default partition comes last, so it needs none either.
+  Result<void> attach_partitions() {
+    const EvaluationContext formats = make_portable_formats(context_.evaluation);
+    for (const TableSchema* table : list_tables_top_down()) {
+      if (table->partitioned_table_id == 0) continue;
+      add_step(
+          format_alteration(*catalog_.find_object<TableSchema>(table->partitioned_table_id),
+                            fmt::format("ATTACH PARTITION {} {}", format_object_name(table->id),
+                                        TRY(format_partition_bound(catalog_, *table, formats)))));
+    }
+    return {};
+  }
+
+  void attach_indexes() {
+    for (const IndexReference reference : list_indexes(context_)) {
+      const ObjectId inherited_id = reference.index->inherited_id;
+      if (inherited_id == 0 || !reference.index->is_readable) continue;
+      const TableSchema* table = catalog_.find_owning_table(inherited_id);
+      add_step(fmt::format("ALTER INDEX {} ATTACH PARTITION {}",
+                           format_qualified_name(catalog_.get_namespace_of(table->id),
+                                                 table->find_index(inherited_id)->name),
+                           format_qualified_name(catalog_.get_namespace_of(reference.table->id),
+                                                 reference.index->name)));
+    }
   }
 
   [[nodiscard]] std::string_view get_object_name(ObjectId id) const {
@@ -240,7 +290,7 @@ class ScriptBuilder {
   Result<void> add_tables_and_sequences() {
     for (const TableSchema* table : tables_) {
       for (const ColumnSchema& column : table->columns) {
-        TRY(format_identity(column));
+        TRY(format_identity(*table, column));
       }
     }
     for (const SequenceSchema* sequence : list_schemas<SequenceSchema>(context_)) {
@@ -315,7 +365,7 @@ class ScriptBuilder {
   Result<void> add_column(const TableSchema& table, const ColumnSchema& column) {
     const std::string addition =
         format_alteration(table, "ADD COLUMN " + format_column(table, column));
-    const std::string identity = TRY(format_identity(column));
+    const std::string identity = TRY(format_identity(table, column));
     // The relation of a regclass value may not exist yet.
     if (!column.initial_value || is_relation_name_type(column.type.id)) {
       add_step(addition + identity);
@@ -334,21 +384,23 @@ class ScriptBuilder {
   Result<void> add_table(const TableSchema& table) {
     std::vector<std::string> elements;
     for (const ColumnSchema& column : table.columns) {
-      const std::string identity = TRY(format_identity(column));
+      const std::string identity = TRY(format_identity(table, column));
       elements.push_back(format_column(table, column) + identity);
     }
     elements.resize(order_.get_initial_column_count(table));
     if (order_.has_initial_primary_key(table)) {
       elements.push_back(format_constraint(constraints_.at(table.get_clustered_index().id)));
     }
-    add_step(fmt::format("CREATE TABLE {} ({})", format_object_name(table.id),
-                         fmt::join(elements, ", ")));
+    add_step(fmt::format("CREATE TABLE {} ({}){}", format_object_name(table.id),
+                         fmt::join(elements, ", "),
+                         table.partitioning ? " PARTITION BY " + format_partition_key(table) : ""));
     return {};
   }
 
   // Also adds the sequence to identity_sequence_ids_.
-  Result<std::string> format_identity(const ColumnSchema& column) {
-    if (column.identity == IdentityKind::kNone) return std::string();
+  Result<std::string> format_identity(const TableSchema& table, const ColumnSchema& column) {
+    if (column.identity == IdentityKind::kNone || table.partitioned_table_id != 0)
+      return std::string();
     const SequenceSchema* sequence = TRY(find_default_sequence(catalog_, column));
     if (sequence == nullptr) {
       return make_error(ErrorCode::kUndefinedObject, R"(identity column "{}" has no sequence)",
@@ -363,7 +415,8 @@ class ScriptBuilder {
 
   void add_rows(bool with_relation_names) {
     for (const TableSchema* table : tables_) {
-      if (stores_relation_names(*table) == with_relation_names) add_step(std::nullopt, table);
+      if (!table->partitioning && stores_relation_names(*table) == with_relation_names)
+        add_step(std::nullopt, table);
     }
   }
 
@@ -378,7 +431,8 @@ class ScriptBuilder {
   [[nodiscard]] std::string format_index(IndexReference reference) const {
     const auto [table, index] = reference;
     return index->is_constraint()
-               ? format_alteration(*table, "ADD " + format_constraint(constraints_.at(index->id)))
+               ? format_own_alteration(*table,
+                                       "ADD " + format_constraint(constraints_.at(index->id)))
                : format_index_definition(reference, format_object_name(table->id));
   }
 
@@ -402,11 +456,11 @@ class ScriptBuilder {
 
   // These follow the rows, which must not fire them.
   void add_triggers() {
-    for (const TableSchema* table : tables_) {
+    for (const TableSchema* table : list_tables_top_down()) {
       for (const TriggerSchema& trigger : table->triggers) {
         const std::string name = quote_identifier(trigger.name);
-        add_step(routines_.format_trigger(*table, trigger));
-        if (!trigger.is_enabled) add_step(format_alteration(*table, "DISABLE TRIGGER " + name));
+        if (trigger.inherited_id == 0) add_step(routines_.format_trigger(*table, trigger));
+        if (!trigger.is_enabled) add_step(format_own_alteration(*table, "DISABLE TRIGGER " + name));
         add_comment("TRIGGER", fmt::format("{} ON {}", name, format_object_name(table->id)),
                     trigger.comment);
       }
@@ -439,7 +493,7 @@ class ScriptBuilder {
   void add_defaults() {
     for (const ColumnEntry& entry : list_columns(context_)) {
       if (!has_default(entry) || entry.column->is_generated()) continue;
-      add_step(format_alteration(
+      add_step(format_own_alteration(
           *entry.relation.table,
           fmt::format("ALTER {} SET DEFAULT {}", quote_identifier(entry.column->name),
                       entry.column->default_sql)));
@@ -447,16 +501,27 @@ class ScriptBuilder {
   }
 
   // A CHECK that depends on the time can fail its validation, and is then still enforced.
+  // A partitioned table comes after its partitions, whose constraints it adopts.
   void add_unvalidated_constraints() {
+    std::multimap<std::size_t, const ConstraintEntry*> constraints_by_pass;
     for (const auto& [id, constraint] : constraints_) {
       if (constraint.check == nullptr && constraint.foreign_key == nullptr) continue;
+      const TableSchema& table = *constraint.table;
+      const std::size_t depth = list_partition_ancestors(catalog_, table).size();
+      constraints_by_pass.emplace(table.partitioning ? kMaxPartitionDepth + 1 - depth : 0,
+                                  &constraint);
+    }
+    for (const auto& [pass, entry] : constraints_by_pass) {
+      const ConstraintEntry& constraint = *entry;
       add_step(format_alteration(*constraint.table,
                                  fmt::format("ADD {} NOT VALID", format_constraint(constraint))));
     }
   }
 
-  void add_validations() {
+  // The validation of a partitioned table skips the partitions that are already validated.
+  void add_validations(bool of_partitioned_tables) {
     for (const auto& [id, constraint] : constraints_) {
+      if (constraint.table->partitioning.has_value() != of_partitioned_tables) continue;
       if ((constraint.check != nullptr && constraint.check->is_validated) ||
           (constraint.foreign_key != nullptr && constraint.foreign_key->is_validated)) {
         add_step(format_alteration(*constraint.table,

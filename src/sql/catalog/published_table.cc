@@ -21,13 +21,17 @@ std::vector<const TableSchema*> list_published_tables(const Catalog& catalog,
                                                       const PublicationSchema& publication) {
   std::vector<const TableSchema*> tables = catalog.list_objects<TableSchema>();
   std::erase_if(tables, [&](const TableSchema* table) {
-    return !is_published_by(catalog, *table, publication);
+    return table->partitioning || !is_published_by(catalog, *table, publication);
   });
   return tables;
 }
 
 bool is_published_by(const Catalog& catalog, const TableSchema& table,
                      const PublicationSchema& publication) {
+  if (const auto* partitioned_table = catalog.find_object<TableSchema>(table.partitioned_table_id);
+      partitioned_table != nullptr && is_published_by(catalog, *partitioned_table, publication)) {
+    return true;
+  }
   const ObjectId namespace_id = catalog.get_namespace_id_of(table.id);
   return publication.has_all_tables ||
          std::ranges::any_of(publication.members, [&](const PublicationMember& member) {

@@ -30,6 +30,8 @@ bool has_same_definition(const Catalog& old_catalog, const Catalog& catalog, Obj
   const auto& old_table = std::get<TableSchema>(*old_object);
   const auto& table = std::get<TableSchema>(*object);
   return table.get_clustered_index().tree == old_table.get_clustered_index().tree &&
+         (old_table.partitioned_table_id == 0 ||
+          old_table.partitioned_table_id == table.partitioned_table_id) &&
          std::ranges::mismatch(old_table.columns, table.columns, are_columns_equal).in1 ==
              old_table.columns.end();
 }

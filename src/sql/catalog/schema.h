@@ -92,6 +92,8 @@ struct IndexSchema {
   bool are_nulls_equal = false;
   // The columns of INCLUDE. Entries do not hold them, so a scan reads them from the row.
   std::vector<std::uint16_t> included_columns;
+  // Here and below, the part of the partitioned table from which a partition inherits this, or 0.
+  ObjectId inherited_id = 0;
 
   [[nodiscard]] bool is_clustered() const { return kind <= IndexKind::kPrimaryKey; }
   [[nodiscard]] bool is_unique() const { return kind != IndexKind::kNonUnique && !columns.empty(); }
@@ -111,6 +113,7 @@ struct CheckConstraint {
   std::string sql;
   // False while rows that are older than the constraint are unchecked.
   bool is_validated = true;
+  ObjectId inherited_id = 0;
 };
 
 enum class ReferentialAction : std::uint8_t {
@@ -146,6 +149,7 @@ struct ForeignKey {
   // False until every writer is known to enforce the constraint when it changes a parent row.
   bool is_propagated = false;
   ConstraintTiming timing = ConstraintTiming::kNotDeferrable;
+  ObjectId inherited_id = 0;
 
   // Returns whether a child row can lack its parent when a statement starts.
   [[nodiscard]] bool admits_orphans() const {
@@ -175,6 +179,7 @@ struct TriggerSchema {
   ConstraintTiming timing = ConstraintTiming::kNotDeferrable;
   bool is_enabled = true;
   std::string comment;
+  ObjectId inherited_id = 0;
 
   [[nodiscard]] bool has_event(TriggerEvent event) const;
 };
@@ -196,6 +201,35 @@ struct PublishedEvents {
   [[nodiscard]] bool has_event(TriggerEvent event) const {
     return ((bits >> static_cast<unsigned>(event)) & 1U) != 0;
   }
+};
+
+// The partition keys from lower_key up to, but excluding, upper_key. See partitions.h.
+struct PartitionInterval {
+  std::string lower_key;
+  std::string upper_key;
+  ObjectId table_id = 0;
+};
+
+// How a partitioned table divides its rows. The trees of that table stay empty.
+struct Partitioning {
+  enum class Strategy : std::uint8_t { kRange, kList };
+
+  Strategy strategy = Strategy::kRange;
+  // Indexes into TableSchema::columns.
+  std::vector<std::uint16_t> column_indexes;
+  // Sorted and disjoint. A list partition has one for each of its values.
+  std::vector<PartitionInterval> intervals;
+  // The partition for the keys outside intervals, or 0.
+  ObjectId default_table_id = 0;
+};
+
+// One value in FOR VALUES.
+struct BoundValue {
+  enum class Kind : std::uint8_t { kValue, kNull, kMinimum, kMaximum };
+
+  Kind kind = Kind::kValue;
+  // The stored encoding of a kValue.
+  std::string encoding;
 };
 
 struct TableSchema {
@@ -221,6 +255,12 @@ struct TableSchema {
   // 0.
   PublishedEvents published_events;
   ObjectId published_table_id = 0;
+  // Set for a partitioned table.
+  std::optional<Partitioning> partitioning;
+  // For a partition, its partitioned table, which has the same columns in the same order.
+  ObjectId partitioned_table_id = 0;
+  // The values of a list, or those of FROM and then those of TO. Empty for a default partition.
+  std::vector<BoundValue> partition_bound;
 
   [[nodiscard]] const IndexSchema& get_clustered_index() const { return indexes.front(); }
   [[nodiscard]] const ColumnSchema& get_key_column(const IndexColumn& column) const {

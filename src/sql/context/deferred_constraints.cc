@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/partitions.h"
 #include "sql/ddl/catalog_editor.h"
 
 namespace quorate {
@@ -25,6 +26,20 @@ Result<std::vector<std::pair<const TableSchema*, ObjectId>>> resolve_constraints
     if (!constraints.empty()) return constraints;
   }
   return make_error(ErrorCode::kUndefinedObject, R"(constraint "{}" does not exist)", name.name);
+}
+
+// Returns id, a foreign key or trigger of table, and its counterparts in the partitions.
+std::set<ObjectId> list_inheriting_ids(const Catalog& catalog, const TableSchema& table,
+                                       ObjectId id) {
+  std::set<ObjectId> ids = {id};
+  const auto add_if_inheriting = [&](const auto& part) {
+    if (ids.contains(part.inherited_id)) ids.insert(part.id);
+  };
+  for (const TableSchema* member : list_table_hierarchy(catalog, table)) {
+    std::ranges::for_each(member->foreign_keys, add_if_inheriting);
+    std::ranges::for_each(member->triggers, add_if_inheriting);
+  }
+  return ids;
 }
 
 }  // namespace
@@ -53,7 +68,9 @@ Result<void> ConstraintModes::set_modes(const StatementContext& context,
         return make_error(ErrorCode::kWrongObjectType, R"(constraint "{}" is not deferrable)",
                           name.name);
       }
-      is_deferred_[id] = statement.is_deferred;
+      for (const ObjectId member_id : list_inheriting_ids(*context.catalog, *table, id)) {
+        is_deferred_[member_id] = statement.is_deferred;
+      }
     }
   }
   return {};

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/codec.h"
+#include "sql/catalog/partitions.h"
 
 namespace quorate {
 namespace {
@@ -31,6 +32,8 @@ void append_related_ids(const Catalog& catalog, ObjectId id, std::vector<ObjectI
   if (const auto* table = catalog.find_object<TableSchema>(id)) {
     std::ranges::transform(table->foreign_keys, std::back_inserter(ids),
                            &ForeignKey::parent_table_id);
+    std::ranges::copy(list_partition_ids(*table), std::back_inserter(ids));
+    if (table->partitioned_table_id != 0) ids.push_back(table->partitioned_table_id);
   }
   for (const ForeignKeyReference& reference : catalog.get_referencing_keys(id)) {
     ids.push_back(reference.table->id);

@@ -19,10 +19,11 @@ Result<const std::vector<ColumnSchema>*> resolve_table_columns(const ast::CopySt
                                                                const StatementContext& context) {
   const ast::QualifiedName& name = statement.table;
   const Relation relation = TRY(context.resolve_visible_relation(name.schema, name.name));
-  if (const auto* table = std::get_if<const TableSchema*>(&relation)) return &(*table)->columns;
-  Failure failure =
-      make_error(ErrorCode::kWrongObjectType, "cannot copy {} non-table relation \"{}\"",
-                 statement.is_from ? "to" : "from", name.name);
+  const auto* table = get_relation_as<TableSchema>(relation);
+  if (table != nullptr && (statement.is_from || !table->partitioning)) return &table->columns;
+  Failure failure = make_error(
+      ErrorCode::kWrongObjectType, "cannot copy {} {} \"{}\"", statement.is_from ? "to" : "from",
+      table == nullptr ? "non-table relation" : "partitioned table", name.name);
   if (!statement.is_from) failure.value()->hint = "Use COPY (SELECT ...) TO.";
   return failure;
 }

@@ -8,6 +8,7 @@
 #include "sql/ddl/column_type.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/drop.h"
+#include "sql/ddl/partition_alteration.h"
 #include "sql/ddl/publications.h"
 #include "sql/ddl/relation_references.h"
 #include "sql/ddl/sequences.h"
@@ -356,9 +357,14 @@ Result<void> alter_table(CatalogEditor& editor, const ast::AlterTable& statement
       }
       continue;
     }
-    TRY(std::visit(
-        TableAlteration(editor, table->id, is_standalone && actions.size() == 1, type_changes),
-        *action));
+    const auto apply_action = [&](ObjectId id, const ast::TableAction& applied_action) {
+      const bool is_whole_change = is_standalone && actions.size() == 1 && !table->partitioning;
+      return std::visit(TableAlteration(editor, id, is_whole_change, type_changes), applied_action);
+    };
+    TRY(table->partitioning || table->partitioned_table_id != 0
+            ? alter_hierarchy(editor, editor.get_table(table->id), *action, statement.table.is_only,
+                              apply_action)
+            : apply_action(table->id, *action));
   }
   return {};
 }

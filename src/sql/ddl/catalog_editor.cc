@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "sql/binder/index_time_zones.h"
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/relation_uses.h"
 #include "sql/catalog/system_trees.h"
 #include "sql/ddl/publications.h"
@@ -16,6 +17,17 @@ namespace {
 bool is_composite_name(const Catalog& catalog, ObjectId namespace_id, std::string_view name) {
   const TypeSchema* type = catalog.find_type_schema("", name, {&namespace_id, 1});
   return type != nullptr && type->get_kind() == UserTypeKind::kComposite;
+}
+
+// A write through a partitioned table uses only the trees of a partition. A drop can have erased
+// it.
+void mark_partitions(Transaction& transaction, const Catalog& catalog, const TableSchema& table) {
+  for (const ObjectId id : list_partition_ids(table)) {
+    const auto* partition = catalog.find_object<TableSchema>(id);
+    if (partition == nullptr) continue;
+    mark_table_change(transaction, *partition);
+    mark_partitions(transaction, catalog, *partition);
+  }
 }
 
 }  // namespace
@@ -222,7 +234,13 @@ Result<void> CatalogEditor::write_object(ObjectId id, std::shared_ptr<const Cata
   transaction.mark_schema_change(kCatalogTree);
   if (const auto* old_table = get_catalog().find_object<TableSchema>(id)) {
     mark_table_change(transaction, *old_table);
-    transaction.mark_schema_change(get_table_guard_tree(id));
+    // Each reader of a partition has the guard of that partition.
+    const auto* table = std::get_if<TableSchema>(object.get());
+    if (!old_table->partitioning || table == nullptr ||
+        !differ_only_in_partitions(*old_table, *table)) {
+      transaction.mark_schema_change(get_table_guard_tree(id));
+      mark_partitions(transaction, get_catalog(), *old_table);
+    }
     context_->used_trees.record_alteration(id);
   }
   if (get_catalog().find_object<ViewSchema>(id) != nullptr) TRY(lock_view_guard(transaction, id));

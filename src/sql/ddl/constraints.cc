@@ -9,6 +9,8 @@
 #include "sql/binder/column_name.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/index_build.h"
+#include "sql/ddl/partition_inheritance.h"
+#include "sql/ddl/partition_keys.h"
 #include "sql/ddl/reindex.h"
 #include "sql/ddl/relation_references.h"
 #include "sql/ddl/stored_expression.h"
@@ -262,6 +264,11 @@ Result<void> add_definition(CatalogEditor& editor, TableSchema table,
                             ExistingRows existing_rows) {
   TRY(check_constraint_name(table, definition.name));
   const TableSchema& parent = *TRY(editor.resolve_table(definition.parent_table));
+  if (parent.partitioning) {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      R"(a foreign key that references partitioned table "{}" is not supported)",
+                      parent.name);
+  }
   ForeignKey foreign_key = TRY(define_foreign_key(table, parent, definition));
   const ObjectId id = foreign_key.id = editor.allocate_id();
   if (foreign_key.name.empty()) {
@@ -298,6 +305,7 @@ Result<bool> has_definition(CatalogEditor& editor, TableSchema table, const Inde
 
 Result<ExistingRows> choose_existing_rows(CatalogEditor& editor, const TableSchema& table,
                                           bool is_standalone) {
+  if (table.partitioning) return ExistingRows::kLocked;
   if (!is_standalone) return ExistingRows::kUnlocked;
   const NextKey next_key = TRY(
       scan_table(editor.get_context(), table, {}, ReadMode::kUntracked,
@@ -335,6 +343,7 @@ Result<IndexSchema> define_index(CatalogEditor& editor, TableSchema& table,
   }
   TRY(resolve_key_types(editor.get_context(), table, index));
   if (is_primary_key) TRY(check_no_primary_key(table));
+  TRY(check_partitioned_index(table, index));
   index.is_sharded = TRY(choose_sharding(table, index, definition.is_sharded));
   if (!index.name.empty()) {
     TRY(editor.check_unused_name(table.id, index.name));
@@ -434,6 +443,11 @@ Result<void> create_index(CatalogEditor& editor, const ast::CreateIndex& stateme
                       "CREATE INDEX CONCURRENTLY cannot run inside a transaction block");
   }
   const TableSchema& table = *TRY(editor.resolve_table(statement.table));
+  if (table.partitioning && statement.is_concurrent) {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      R"(cannot create an index on partitioned table "{}" concurrently)",
+                      table.name);
+  }
   const std::string& name = statement.index.name;
   // The build of an incomplete index may be running, or its writer may have died. A repetition
   // completes the index either way, and another definition replaces it.
@@ -451,8 +465,9 @@ Result<void> create_index(CatalogEditor& editor, const ast::CreateIndex& stateme
       !TRY(editor.check_unused_name(table.id, name, /*if_not_exists=*/true))) {
     return {};
   }
-  return add_constraint(editor, table.id, statement.index,
-                        TRY(choose_existing_rows(editor, table, is_standalone)));
+  TRY(add_constraint(editor, table.id, statement.index,
+                     TRY(choose_existing_rows(editor, table, is_standalone))));
+  return update_partitions(editor, table, /*adds_indexes=*/!statement.table.is_only);
 }
 
 Result<void> validate_constraint(CatalogEditor& editor, ConstraintId constraint,

@@ -9,6 +9,8 @@
 #include "sql/ddl/drop.h"
 #include "sql/ddl/extension_commands.h"
 #include "sql/ddl/namespaces.h"
+#include "sql/ddl/partition_commands.h"
+#include "sql/ddl/partition_inheritance.h"
 #include "sql/ddl/publications.h"
 #include "sql/ddl/reindex.h"
 #include "sql/ddl/role_commands.h"
@@ -43,6 +45,10 @@ Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, const DdlParam
           [&](const ast::DropObjects& body) { return drop_objects(editor, body); },
           [&](const ast::Truncate& body) { return truncate_tables(editor, body); },
           [&](const ast::AlterTable& body) { return alter_table(editor, body, is_standalone); },
+          [&](const ast::AttachPartition& body) { return attach_partition(editor, body); },
+          [&](const ast::DetachPartition& body) {
+            return detach_partition(editor, body, is_standalone);
+          },
           [&](const ast::RenameObject& body) { return rename_object(editor, body); },
           [&](const ast::SetComment& body) { return set_comment(editor, body); },
           [&](const ast::CreateEnum& body) { return create_enum(editor, body); },
@@ -71,6 +77,7 @@ Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, const DdlParam
           [&](const ast::ChangeOwner& body) { return check_owner_change(editor, body); },
       },
       statement.body));
+  TRY(update_all_partitions(editor, old_catalog));
   if (editor.has_changed_type_name()) {
     TRY(rebuild_type_name_indexes(editor));
     TRY(update_published_tables(editor));

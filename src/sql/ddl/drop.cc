@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <set>
 
+#include "sql/catalog/partitions.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/dependencies.h"
+#include "sql/ddl/partition_keys.h"
 #include "sql/ddl/publications.h"
 #include "sql/ddl/relation_references.h"
 #include "sql/ddl/sequences.h"
@@ -141,7 +143,24 @@ class ObjectDropper {
     return drop_constraint({child->id, foreign_key->id});
   }
 
+  // Drops the partitions of table, and removes table from the partitions of another.
+  Result<void> drop_partitions(const TableSchema& table) {
+    dropped_ids_.insert(table.id);
+    const PartitionIds partition_ids = list_partition_ids(table);
+    if (table.partitioned_table_id != 0 && !dropped_ids_.contains(table.partitioned_table_id)) {
+      TableSchema partitioned_table = editor_.get_table(table.partitioned_table_id);
+      remove_partition(partitioned_table, table.id);
+      TRY(editor_.put_object(std::move(partitioned_table)));
+    }
+    targets_.insert(partition_ids.begin(), partition_ids.end());
+    for (const ObjectId id : partition_ids) {
+      TRY(drop_object(id));
+    }
+    return {};
+  }
+
   Result<void> drop_table(const TableSchema& table) {
+    TRY(drop_partitions(table));
     const Catalog& catalog = editor_.get_catalog();
     const std::string description = "table " + table.name;
     TRY(drop_dependents(table.id, description));
@@ -162,6 +181,10 @@ class ObjectDropper {
   Result<void> drop_index(ObjectId table_id, const IndexSchema& index) {
     // An index and a view can name each other.
     if (!dropped_ids_.insert(index.id).second) return {};
+    for (const ObjectId id : list_partition_ids(editor_.get_table(table_id))) {
+      if (const IndexSchema* counterpart = find_inheriting_index(editor_.get_table(id), index.id))
+        TRY(drop_index(id, *counterpart));
+    }
     for (const ForeignKeyReference& reference :
          editor_.get_catalog().get_referencing_keys(table_id)) {
       if (reference.foreign_key->parent_index_id != index.id) continue;
@@ -306,6 +329,7 @@ void erase_column(TableSchema& table, std::uint16_t erased_index) {
   for (ForeignKey& foreign_key : table.foreign_keys) {
     std::ranges::for_each(foreign_key.column_indexes, renumber);
   }
+  if (table.partitioning) std::ranges::for_each(table.partitioning->column_indexes, renumber);
 }
 
 // Returns nullopt, after a notice, if name is missing and the statement has IF EXISTS.
@@ -330,6 +354,11 @@ Result<std::optional<Relation>> resolve_drop_target(CatalogEditor& editor,
     return make_error(ErrorCode::kDependentObjectsStillExist,
                       "cannot drop index {0} because constraint {0} on table {1} requires it",
                       name.name, index->table->name);
+  }
+  if (index != nullptr && index->index->inherited_id != 0) {
+    return make_error(ErrorCode::kDependentObjectsStillExist,
+                      "cannot drop index {} because an index of the partitioned table requires it",
+                      name.name);
   }
   return relation;
 }
@@ -394,6 +423,7 @@ Result<void> drop_column_dependents(CatalogEditor& editor, ObjectId table_id,
 
 Result<void> drop_column(CatalogEditor& editor, ObjectId table_id, std::uint16_t column_index,
                          bool cascades) {
+  TRY(check_not_partition_key(editor.get_table(table_id), column_index, "drop"));
   if (const ColumnSchema* generated = TRY(
           find_generated_reader(editor.get_context(), editor.get_table(table_id), column_index))) {
     return make_error(
@@ -420,12 +450,22 @@ Result<std::vector<const TableSchema*>> list_truncated_tables(const StatementCon
   const auto is_listed = [&](const TableSchema* table) {
     return std::ranges::count(tables, table) > 0;
   };
+  const auto add_hierarchy = [&](const TableSchema& table) {
+    for (const TableSchema* member : list_table_hierarchy(*context.catalog, table)) {
+      if (!is_listed(member)) tables.push_back(member);
+    }
+  };
   for (const ast::QualifiedName& name : statement.tables) {
     const auto* table =
         get_relation_as<TableSchema>(TRY(context.resolve_visible_relation(name.schema, name.name)));
-    if (table != nullptr && !is_listed(table)) tables.push_back(table);
+    if (table == nullptr) continue;
+    if (table->partitioning && name.is_only) {
+      return make_error(ErrorCode::kWrongObjectType,
+                        R"(cannot truncate ONLY partitioned table "{}")", table->name);
+    }
+    add_hierarchy(*table);
   }
-  // The loop appends to tables.
+  // NOLINTNEXTLINE(modernize-loop-convert): the loop appends to tables.
   for (std::size_t table_index = 0; table_index < tables.size(); ++table_index) {
     const TableSchema& table = *tables[table_index];
     for (const auto& [child, foreign_key] : context.catalog->get_referencing_keys(table.id)) {
@@ -435,7 +475,7 @@ Result<std::vector<const TableSchema*>> list_truncated_tables(const StatementCon
                           R"(cannot truncate table "{}" without table "{}", which references it)",
                           table.name, child->name);
       }
-      tables.push_back(child);
+      add_hierarchy(*child);
     }
   }
   return tables;
@@ -445,7 +485,10 @@ Result<void> truncate_tables(CatalogEditor& editor, const ast::Truncate& stateme
   const Catalog& catalog = editor.get_catalog();
   std::set<ObjectId> named_ids;
   for (const ast::QualifiedName& name : statement.tables) {
-    named_ids.insert(TRY(editor.resolve_table(name))->id);
+    for (const TableSchema* member :
+         list_table_hierarchy(catalog, *TRY(editor.resolve_table(name)))) {
+      named_ids.insert(member->id);
+    }
   }
   const std::vector<const TableSchema*> tables =
       TRY(list_truncated_tables(editor.get_context(), statement));

@@ -10,9 +10,7 @@
 #include "sql/parser/parser.h"
 
 namespace quorate {
-namespace {
 
-// The result has no name, and its expressions need a StoredSqlScope.
 Result<ast::IndexDefinition> make_index_definition(const TableSchema& table,
                                                    const IndexSchema& index) {
   ast::IndexDefinition definition{
@@ -33,8 +31,6 @@ Result<ast::IndexDefinition> make_index_definition(const TableSchema& table,
   }
   return definition;
 }
-
-}  // namespace
 
 Result<TableCopier> TableCopier::create(CatalogEditor& editor, const ast::LikeClause& clause) {
   const Catalog& catalog = editor.get_catalog();

@@ -6,6 +6,10 @@
 
 namespace quorate {
 
+// The result has no name, and its expressions need a StoredSqlScope.
+Result<ast::IndexDefinition> make_index_definition(const TableSchema& table,
+                                                   const IndexSchema& index);
+
 // Applies a LIKE clause to a new table, in the order of these methods.
 class TableCopier {
  public:

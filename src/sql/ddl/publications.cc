@@ -183,6 +183,12 @@ Result<bool> update_published_table(CatalogEditor& editor, TableSchema& table) {
   table.published_events = {};
   for (const PublicationSchema* publication : catalog.list_objects<PublicationSchema>()) {
     if (!is_published_by(catalog, table, *publication)) continue;
+    if (table.partitioning && publication->uses_partition_root) {
+      return make_error(ErrorCode::kFeatureNotSupported,
+                        R"(publish_via_partition_root is not supported for partitioned table "{}")",
+                        table.name);
+    }
+    if (table.partitioning) continue;
     publications.push_back({publication->name, publication->events});
     table.published_events.bits |= publication->events.bits;
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/partitions.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/index_build.h"
 #include "sql/ddl/table_verification.h"
@@ -59,6 +60,24 @@ bool may_convert_type_names(const TableSchema& table, const IndexSchema& index) 
          });
 }
 
+// Rebuilds the counterparts of target, or all indexes if it is null.
+Result<void> reindex_partitions(CatalogEditor& editor, const TableSchema& table,
+                                const IndexReference* target, bool is_standalone) {
+  for (const ObjectId id : list_partition_ids(table)) {
+    const TableSchema& partition = editor.get_table(id);
+    ast::Reindex statement{
+        .name = {std::string(editor.get_catalog().get_namespace_of(id)), partition.name}};
+    if (target != nullptr) {
+      const IndexSchema* index = find_inheriting_index(partition, target->index->id);
+      if (index == nullptr) continue;
+      statement.kind = ast::ObjectKind::kIndex;
+      statement.name.name = index->name;
+    }
+    TRY(reindex_relation(editor, statement, is_standalone));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<void> reindex_relation(CatalogEditor& editor, const ast::Reindex& statement,
@@ -71,6 +90,7 @@ Result<void> reindex_relation(CatalogEditor& editor, const ast::Reindex& stateme
   TRY(check_kind(relation, statement.name.name, statement.kind));
   const auto* target = std::get_if<IndexReference>(&relation);
   TableSchema table = target != nullptr ? *target->table : *get_relation_as<TableSchema>(relation);
+  if (table.partitioning) return reindex_partitions(editor, table, target, is_standalone);
   const bool is_salvaged = target == nullptr && TRY(salvage_damaged_trees(editor, table));
   if (target == nullptr) TRY(erase_unreferenced_chunks(editor.get_context(), table));
   // Salvaged rows commit first, so that a duplicate key among them can then be corrected.

@@ -9,6 +9,8 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "sql/catalog/partition_bounds.h"
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/system_trees.h"
 #include "sql/ddl/catalog_editor.h"
 #include "sql/ddl/index_build.h"
@@ -77,11 +79,13 @@ class Proposer {
   // write that a read has missed would miss a new trigger too.
   Result<void> add_removals(const TableSchema& old_table) {
     const UsedTrees& uses = context_.used_trees;
-    const auto [trees, discards_data, reuses_name] =
+    const auto [trees, discards_data, reuses_name, leaves_partitioned_table] =
         find_removals(old_catalog_, old_table, *catalog_);
     const bool is_changed = catalog_->find_object<TableSchema>(old_table.id) != &old_table;
-    if (!trees.empty() || (is_changed && uses.has_reads())) {
-      add_committed_table(old_table);
+    if (!trees.empty() || leaves_partitioned_table || (is_changed && uses.has_reads())) {
+      for (const TableSchema* member : list_affected_tables(old_table)) {
+        add_committed_table(*member);
+      }
       locks_guard_ = true;
     }
     dropped_trees_.insert(dropped_trees_.end(), trees.begin(), trees.end());
@@ -113,7 +117,9 @@ class Proposer {
                                         old_catalog_.get_change_count()});
         }
         // An open insert with a generated key does not conflict with the locks.
-        transaction_.mark_schema_change(old_table->get_clustered_index().tree);
+        for (const TableSchema* member : list_table_hierarchy(old_catalog_, *old_table)) {
+          transaction_.mark_schema_change(member->get_clustered_index().tree);
+        }
       }
     }
     return context_.check_replaced_sequences(old_sequences);
@@ -137,6 +143,7 @@ class Proposer {
   // Either adds the additions of table to the proposal, or locks the table.
   Result<void> add_table(const TableSchema& table) {
     TableAdditions additions = find_additions(old_catalog_, table);
+    TRY(add_new_bounds(table, additions.table));
     std::vector<ForeignKey>& keys = additions.table.foreign_keys;
     const bool is_shared = find_committed_table(old_catalog_, table) != nullptr;
     if (!is_shared || has_written(table)) TRY(lock_parents(table, additions.keys_on_new_columns));
@@ -223,6 +230,29 @@ class Proposer {
     return context_.used_trees.has_written(table);
   }
 
+  // The writes to a partitioned table go to its partitions. A change of only the list of partitions
+  // concerns none of those that it keeps.
+  [[nodiscard]] std::vector<const TableSchema*> list_affected_tables(
+      const TableSchema& old_table) const {
+    const auto* table = catalog_->find_object<TableSchema>(old_table.id);
+    if (!old_table.partitioning ||
+        (table != nullptr && differ_only_in_partitions(old_table, *table))) {
+      return {&old_table};
+    }
+    return list_table_hierarchy(old_catalog_, old_table);
+  }
+
+  // Proposes the bounds of a partition as a CHECK constraint, if they have changed.
+  Result<void> add_new_bounds(const TableSchema& table, TableSchema& additions) const {
+    const auto* old_table = old_catalog_.find_object<TableSchema>(table.id);
+    if (old_table == nullptr || table.partitioned_table_id == 0) return {};
+    const EvaluationContext formats = make_portable_formats(context_.evaluation);
+    std::string sql = TRY(format_partition_condition(*catalog_, table, formats));
+    if (!sql.empty() && sql != TRY(format_partition_condition(old_catalog_, *old_table, formats)))
+      additions.checks.push_back({.name = "partition constraint", .sql = std::move(sql)});
+    return {};
+  }
+
   [[nodiscard]] bool changes_triggers(const TableSchema& old_table) const {
     const auto* table = catalog_->find_object<TableSchema>(old_table.id);
     return table != nullptr && encode(table->triggers) != encode(old_table.triggers);
@@ -270,6 +300,9 @@ class Proposer {
   Result<void> exclude_concurrent_writes(const TableSchema& old_table) {
     const TreeId tree = old_table.get_clustered_index().tree;
     if (!exclusive_trees_.insert(tree).second) return {};
+    for (const ObjectId id : list_partition_ids(old_table)) {
+      TRY(exclude_concurrent_writes(*old_catalog_.find_object<TableSchema>(id)));
+    }
     if (!TRY(adopt_early_freeze(old_table))) {
       Transaction* const snapshot = context_.used_trees.find_earlier_snapshot(old_table.id);
       if (snapshot != nullptr && has_changed_catalog()) {

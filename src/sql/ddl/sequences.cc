@@ -146,7 +146,7 @@ Result<void> alter_sequence(CatalogEditor& editor, const ast::AlterSequence& sta
 Result<void> create_column_sequence(CatalogEditor& editor, const TableSchema& table,
                                     ColumnSchema& column, ast::SequenceOptions options) {
   const Type type = choose_sequence_type(column.type, options);
-  const auto [namespace_name, name, position] = std::exchange(options.name, {});
+  const auto [namespace_name, name, position, is_only] = std::exchange(options.name, {});
   const Catalog& catalog = editor.get_catalog();
   if (!namespace_name.empty()) TRY(check_same_namespace(catalog, namespace_name, table));
   if (name == table.name) {

@@ -2,9 +2,25 @@
 
 #include <algorithm>
 
+#include "sql/catalog/partitions.h"
 #include "sql/ddl/dependencies.h"
 
 namespace quorate {
+namespace {
+
+bool has_left_partitioned_table(const Catalog& old_catalog, const TableSchema& old_table,
+                                const Catalog& catalog) {
+  const auto* table = catalog.find_object<TableSchema>(old_table.id);
+  std::vector<const TableSchema*> ancestors;
+  if (table != nullptr) ancestors = list_partition_ancestors(catalog, *table);
+  return std::ranges::any_of(
+      list_partition_ancestors(old_catalog, old_table), [&](const TableSchema* old_ancestor) {
+        return catalog.find_any_object(old_ancestor->id) != nullptr &&
+               std::ranges::count(ancestors, old_ancestor->id, &TableSchema::id) == 0;
+      });
+}
+
+}  // namespace
 
 Result<std::vector<const SequenceSchema*>> list_default_sequences(const Catalog& catalog,
                                                                   const TableSchema& table) {
@@ -30,9 +46,11 @@ TableRemovals find_removals(const Catalog& old_catalog, const TableSchema& old_t
   }
   const std::optional<Relation> successor =
       catalog.find_relation(old_catalog.get_namespace_of(old_table.id), old_table.name);
-  if (table == nullptr || !has_tree(old_table.get_clustered_index().tree)) {
+  removals.leaves_partitioned_table = has_left_partitioned_table(old_catalog, old_table, catalog);
+  if (table == nullptr || !has_tree(old_table.get_clustered_index().tree) ||
+      removals.leaves_partitioned_table) {
     removals.discards_data = true;
-    removals.reuses_name = table != nullptr || successor;
+    removals.reuses_name = table != nullptr || successor || removals.leaves_partitioned_table;
     return removals;
   }
   removals.reuses_name = successor && get_relation_id(*successor) != table->id;

@@ -15,6 +15,8 @@ struct TableRemovals {
   bool discards_data = false;
   // The name of the table, or of one of its columns, now refers to other stored data.
   bool reuses_name = false;
+  // A partitioned table that remains has lost these rows. That counts as both of the above.
+  bool leaves_partitioned_table = false;
 };
 
 // old_table is in old_catalog, and catalog has the changes of the transaction.

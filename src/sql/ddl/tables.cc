@@ -11,6 +11,8 @@
 #include "sql/catalog/relation_uses.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/like_clause.h"
+#include "sql/ddl/partition_commands.h"
+#include "sql/ddl/partition_keys.h"
 #include "sql/ddl/publications.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/stored_expression.h"
@@ -106,7 +108,12 @@ Result<void> create_table(CatalogEditor& editor, const ast::CreateTable& stateme
   for (const ast::LikeClause& clause : statement.like_clauses) {
     copiers.push_back(TRY(TableCopier::create(editor, clause)));
   }
-  TRY(append_columns(editor, table, statement.elements.columns, copiers));
+  if (statement.partition_of) {
+    TRY(define_partition(editor, table, statement));
+  } else {
+    TRY(append_columns(editor, table, statement.elements.columns, copiers));
+    if (statement.partition_key) TRY(define_partition_key(table, statement));
+  }
   for (const TableCopier& copier : copiers) {
     TRY(copier.copy_primary_key(table));
   }
@@ -128,7 +135,9 @@ Result<void> create_table(CatalogEditor& editor, const ast::CreateTable& stateme
   for (const TableCopier& copier : copiers) {
     TRY(copier.copy_constraints(table.id));
   }
-  return add_constraints(editor, table.id, constraints, ExistingRows::kNone);
+  TRY(add_constraints(editor, table.id, constraints, ExistingRows::kNone));
+  return statement.partition_of ? attach_new_partition(editor, table.id, *statement.partition_of)
+                                : Result<void>();
 }
 
 Result<void> create_table_as(CatalogEditor& editor, const ast::CreateTableAs& statement,

@@ -75,7 +75,8 @@ Result<void> create_trigger(CatalogEditor& editor, const ast::CreateTrigger& sta
   trigger.routine_id = routine->id;
   trigger.id = editor.allocate_id();
   const auto old = std::ranges::find(table.triggers, trigger.name, &TriggerSchema::name);
-  if (statement.replaces && old != table.triggers.end() && !old->is_constraint) {
+  if (statement.replaces && old != table.triggers.end() && !old->is_constraint &&
+      old->inherited_id == 0) {
     trigger.id = old->id;
     trigger.comment = old->comment;
     table.triggers.erase(old);
@@ -94,6 +95,12 @@ Result<void> change_trigger(CatalogEditor& editor, const ast::ChangeTrigger& sta
     if (!statement.if_exists) return failure;
     editor.add_notice(ErrorCode::kSuccessfulCompletion, "{}, skipping", failure.value()->message);
     return {};
+  }
+  if (trigger->inherited_id != 0 && !statement.comment) {
+    return make_error(statement.new_name ? ErrorCode::kFeatureNotSupported
+                                         : ErrorCode::kDependentObjectsStillExist,
+                      R"(partition "{}" inherits trigger "{}"; change it on the partitioned table)",
+                      table.name, trigger->name);
   }
   trigger->name = statement.new_name.value_or(trigger->name);
   trigger->comment = statement.comment.value_or(trigger->comment);

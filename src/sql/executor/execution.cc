@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "sql/executor/common_table.h"
 #include "sql/executor/write_queue.h"
+#include "sql/plan/partition_tree.h"
 #include "sql/plan/traversal.h"
 
 namespace quorate {
@@ -17,10 +18,16 @@ namespace {
 std::vector<ObjectId> list_used_table_ids(const Plan& plan) {
   std::vector<ObjectId> ids;
   if (!plan.has_nested_writes()) return ids;
+  const auto add_table = [&](const auto& operation) {
+    ids.push_back(operation.table->id);
+    if (!operation.partitions) return;
+    std::ranges::transform(operation.partitions->get_leaves(), std::back_inserter(ids),
+                           &TableSchema::id);
+  };
   const auto add_tables = [&](const plan::Query& query) {
     visit_nodes(query.root, [&](const plan::Node& node) {
-      if (const auto* scan = node.get_if<plan::TableScan>()) ids.push_back(scan->table->id);
-      if (const auto* modify = node.get_if<plan::Modify>()) ids.push_back(modify->table->id);
+      if (const auto* scan = node.get_if<plan::TableScan>()) add_table(*scan);
+      if (const auto* modify = node.get_if<plan::Modify>()) add_table(*modify);
     });
   };
   add_tables(plan.query);

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "sql/evaluator/evaluator.h"
+#include "sql/executor/partition_modifier.h"
 #include "sql/executor/row_modifier.h"
 
 namespace quorate::executor {
@@ -42,16 +43,21 @@ class MergeOperator final : public Operator {
     Action(Frame& frame, const plan::Modify& modify)
         : kind(modify.kind),
           queue(frame, modify),
-          modifier(frame, queue, modify, modify.kind, modify.new_row) {}
+          modifier(frame, queue, modify, modify.kind, modify.new_row) {
+      if (modify.partitions) partition_modifier.emplace(frame, modify);
+    }
 
     Kind kind;
     WriteQueue queue;
     RowModifier modifier;
+    // For a partitioned table, changes the rows instead of modifier.
+    std::optional<PartitionModifier> partition_modifier;
   };
 
   void release_resources() override {
     for (Action& action : actions_) {
       action.queue.clear();
+      if (action.partition_modifier) action.partition_modifier->clear();
     }
   }
 
@@ -71,15 +77,17 @@ class MergeOperator final : public Operator {
     Frame& frame = get_frame();
     StoredRow old_row;
     if (action.kind != Kind::kInsert) {
-      old_row = {frame.slots[merge_.key_slot].get_string(),
-                 frame.slots[merge_.value_slot].get_string()};
-      if (find_row_change(frame, *merge_.table, old_row.key)) {
+      old_row = get_old_row(frame, merge_);
+      const auto [table, key] =
+          plan::locate_row(*merge_.table, merge_.partitions.get(), old_row.key);
+      if (find_row_change(frame, *table, key)) {
         return make_error(
             ErrorCode::kCardinalityViolation,
             R"(MERGE cannot change a row of "{}" twice: several source rows match it)",
             merge_.table->name);
       }
     }
+    if (action.partition_modifier) return action.partition_modifier->modify_row(old_row);
     return TRY(action.modifier.prepare_row(old_row)) && TRY(action.modifier.write_row(old_row));
   }
 

@@ -3,6 +3,7 @@
 #include "sql/evaluator/evaluator.h"
 #include "sql/executor/merge_operator.h"
 #include "sql/executor/operator.h"
+#include "sql/executor/partition_modifier.h"
 #include "sql/executor/row_modifier.h"
 #include "sql/executor/write_queue.h"
 #include "sql/table/referenced_keys.h"
@@ -37,11 +38,7 @@ class ModifyOperator final : public Operator {
       return insert_with_lookahead();
     }
     while (TRY(get_input().advance())) {
-      StoredRow old_row;
-      if (modify_.kind != Kind::kInsert) {
-        old_row = {frame.slots[modify_.key_slot].get_string(),
-                   frame.slots[modify_.value_slot].get_string()};
-      }
+      const StoredRow old_row = get_old_row(frame, modify_);
       // A join can return a row several times, and computing the new row can run a common table
       // that changes the row. The first change is the only one.
       if (TRY(modifier_.prepare_row(old_row)) && TRY(modifier_.write_row(old_row))) return true;
@@ -61,8 +58,8 @@ class ModifyOperator final : public Operator {
   // Nothing may be evaluated between an insertion and the computation of the next row.
   [[nodiscard]] bool can_look_ahead() {
     const Plan& plan = get_frame().plan;
-    return modify_.kind == Kind::kInsert && !modify_.is_deferred && !plan.returns_rows &&
-           plan.common_tables.empty() && !plan.calls_volatile_routine &&
+    return modify_.kind == Kind::kInsert && !modify_.is_deferred && !modify_.is_routed &&
+           !plan.returns_rows && plan.common_tables.empty() && !plan.calls_volatile_routine &&
            !plan.fires_before_triggers;
   }
 
@@ -181,6 +178,7 @@ class UpsertOperator final : public Operator {
 
 std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::Modify& modify) {
   if (modify.kind == Kind::kMerge) return make_merge_operator(std::move(parts), modify);
+  if (modify.partitions) return make_partition_modify_operator(std::move(parts), modify);
   if (!modify.on_conflict) return std::make_unique<ModifyOperator>(std::move(parts), modify);
   return std::make_unique<UpsertOperator>(std::move(parts), modify, *modify.on_conflict);
 }

@@ -17,6 +17,20 @@ TableTriggers make_triggers(const plan::Modify& modify, Kind kind) {
   return {*modify.table, kind == Kind::kInsert ? TriggerEvent::kInsert : TriggerEvent::kDelete};
 }
 
+// As in PostgreSQL, the error depends on whether the partition has inherited a BEFORE trigger.
+Failure make_rerouting_error(StatementContext& context, const TableSchema& table,
+                             PartitionConstraint& constraint, Row row) {
+  if (std::ranges::none_of(table.triggers, [](const TriggerSchema& trigger) {
+        return trigger.inherited_id != 0 && trigger.is_before && trigger.is_enabled &&
+               trigger.has_event(TriggerEvent::kInsert);
+      })) {
+    return Failure(constraint.check_row(context, row).error());
+  }
+  return make_error(ErrorCode::kFeatureNotSupported,
+                    R"(a BEFORE INSERT trigger cannot move a row out of partition "{}")",
+                    table.name);
+}
+
 // Equal values can differ, as 1.0 and 1.00 do.
 bool have_same_encoding(Type type, const Value& left, const Value& right) {
   std::string left_field;
@@ -35,7 +49,8 @@ RowModifier::RowModifier(Frame& frame, WriteQueue& queue, const plan::Modify& mo
       modify_(modify),
       kind_(kind),
       new_row_(new_row),
-      triggers_(make_triggers(modify, kind)) {
+      triggers_(make_triggers(modify, kind)),
+      partition_constraint_(*frame.context->catalog, *modify.table) {
   const TableSchema& table = *modify.table;
   if (kind != Kind::kDelete)
     row_ = std::span(frame.slots).subspan(new_row.first_slot, table.columns.size());
@@ -51,6 +66,7 @@ RowModifier::RowModifier(Frame& frame, WriteQueue& queue, const plan::Modify& mo
 
 Result<bool> RowModifier::prepare_row(StoredRow old_row) {
   const std::span<const plan::Assignment> assignments = new_row_.assignments;
+  is_row_moving_ = false;
   TRY(evaluate_assignments(frame_, assignments.first(generated_index_)));
   if (triggers_.has_row_triggers(/*is_before=*/true) && !TRY(fire_before_triggers(old_row)))
     return false;
@@ -58,13 +74,37 @@ Result<bool> RowModifier::prepare_row(StoredRow old_row) {
     const DefaultFormatScope default_formats(*frame_.context);
     TRY(evaluate_assignments(frame_, assignments.subspan(generated_index_)));
   }
-  if (new_row_.checks.empty()) return true;
+  if (modify_.table->partitioned_table_id == 0 || kind_ == Kind::kDelete) [[likely]] {
+    if (!new_row_.checks.empty()) TRY(check_constraints());
+    return true;
+  }
+  if (kind_ == Kind::kUpdate && !TRY(check_updated_partition_key())) return false;
+  TRY(check_constraints());
+  if (kind_ == Kind::kInsert && !modify_.is_routed)
+    TRY(partition_constraint_.check_row(*frame_.context, row_));
+  return true;
+}
+
+// Returns false if the row is moving.
+Result<bool> RowModifier::check_updated_partition_key() {
+  if (partition_constraint_.admits_row(row_)) return true;
+  if (modify_.on_conflict) {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      R"(ON CONFLICT DO UPDATE cannot move a row out of partition "{}")",
+                      modify_.table->name);
+  }
+  if (!modify_.is_routed) TRY(partition_constraint_.check_row(*frame_.context, row_));
+  is_row_moving_ = true;
+  return false;
+}
+
+Result<void> RowModifier::check_constraints() {
   TRY(check_not_null(*frame_.context, *modify_.table, row_));
   for (const plan::RowCheck& check : new_row_.checks) {
     if (TRY(evaluate_condition(frame_, check.condition)) != Truth::kFalse) continue;
     return make_check_violation(*frame_.context, *modify_.table, *check.constraint, row_);
   }
-  return true;
+  return {};
 }
 
 Result<bool> RowModifier::write_row(StoredRow old_row) {
@@ -98,6 +138,8 @@ Result<bool> RowModifier::fire_before_triggers(StoredRow old_row) {
     }
     row_[index] = value;
   }
+  if (kind_ == Kind::kInsert && modify_.is_routed && !partition_constraint_.admits_row(row_))
+    return make_rerouting_error(*frame_.context, table, partition_constraint_, row_);
   return true;
 }
 

@@ -5,6 +5,7 @@
 #include "sql/evaluator/evaluator.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/write_queue.h"
+#include "sql/plan/partition_tree.h"
 #include "sql/table/referenced_keys.h"
 #include "txn/conflict_error.h"
 
@@ -144,21 +145,20 @@ class LockOperator final : public Operator {
       if (!TRY(advance_input())) return false;
     } while (!TRY(check_own_changes()) || !TRY(try_lock_rows()));
     for (const plan::LockedTable& locked : lock_.tables) {
-      const Value& key = get_frame().slots[locked.key_slot];
-      TRY(get_frame().context->transaction->get(locked.table->get_clustered_index().tree,
-                                                key.get_string(), locked.lock.mode));
+      const auto [table, key] = locate_row(locked);
+      TRY(get_frame().context->transaction->get(table->get_clustered_index().tree, key,
+                                                locked.lock.mode));
       get_frame().context->transaction->record_row_lock(
-          locked.table->get_clustered_index().tree, key.get_string(),
+          table->get_clustered_index().tree, key,
           locked.lock.mode == ReadMode::kExclusive ? RowLockKind::kUpdate : RowLockKind::kShare);
       if (locked.lock.mode == ReadMode::kValidated) {
         TRY(get_frame().context->transaction->record_shared_lock(
-            locked.table->get_clustered_index().tree, locked.table->id,
-            locked.lock.is_key_share ? std::nullopt : std::optional(key.get_string())));
+            table->get_clustered_index().tree, table->id,
+            locked.lock.is_key_share ? std::nullopt : std::optional(key)));
       }
-      if (locked.lock.locks_keys)
-        TRY(lock_referenced_keys(*get_frame().context, *locked.table, key.get_string()));
+      if (locked.lock.locks_keys) TRY(lock_referenced_keys(*get_frame().context, *table, key));
       if (std::vector<LockedRow>* rows = get_frame().context->statement->locked_rows) {
-        rows->push_back({locked.table->get_clustered_index().tree, std::string(key.get_string())});
+        rows->push_back({table->get_clustered_index().tree, std::string(key)});
       }
     }
     return true;
@@ -176,6 +176,11 @@ class LockOperator final : public Operator {
 
  private:
   void release_resources() override { first_later_change_.reset(); }
+
+  [[nodiscard]] plan::LocatedRow locate_row(const plan::LockedTable& locked) const {
+    return plan::locate_row(*locked.table, locked.partitions.get(),
+                            get_frame().slots[locked.key_slot].get_string());
+  }
 
   [[nodiscard]] std::size_t get_change_count() const {
     const std::optional<KeyTable>& keys = get_frame().written_keys;
@@ -197,12 +202,11 @@ class LockOperator final : public Operator {
   // the lock runs on behalf of the changing query, whose changes so far depend on the plan.
   [[nodiscard]] Result<bool> check_own_changes() const {
     const Frame& frame = get_frame();
-    for (const auto& [table, key_slot, lock] : lock_.tables) {
-      const std::optional<std::size_t> change_index =
-          find_row_change(frame, *table, frame.slots[key_slot].get_string());
+    for (const plan::LockedTable& locked : lock_.tables) {
+      const auto [table, key] = locate_row(locked);
+      const std::optional<std::size_t> change_index = find_row_change(frame, *table, key);
       if (!change_index) {
-        if (has_nested_change(get_frame(), *table, frame.slots[key_slot].get_string()))
-          return false;
+        if (has_nested_change(get_frame(), *table, key)) return false;
         continue;
       }
       if (!is_change_of_active_query(frame, *change_index)) return false;
@@ -218,10 +222,11 @@ class LockOperator final : public Operator {
 
   // Returns false if the row is to be skipped.
   Result<bool> try_lock_rows() {
-    for (const auto& [table, key_slot, lock] : lock_.tables) {
+    for (const plan::LockedTable& locked : lock_.tables) {
+      const RowLock& lock = locked.lock;
       if (lock.policy == RowLockPolicy::kOptimistic) continue;
-      const RowLockOutcome outcome = TRY(get_frame().context->try_lock_row(
-          *table, get_frame().slots[key_slot].get_string(), lock.mode));
+      const auto [table, key] = locate_row(locked);
+      const RowLockOutcome outcome = TRY(get_frame().context->try_lock_row(*table, key, lock.mode));
       if (outcome == RowLockOutcome::kAcquired) continue;
       if (lock.policy == RowLockPolicy::kSkipLocked) return false;
       if (outcome == RowLockOutcome::kRowChanged) {
@@ -240,10 +245,10 @@ class LockOperator final : public Operator {
     constexpr std::size_t kMaxRowCount = 1024;
     std::size_t row_count = 0;
     do {
-      for (const auto& [table, key_slot, lock] : lock_.tables) {
-        TRY(get_frame().context->transaction->get(table->get_clustered_index().tree,
-                                                  get_frame().slots[key_slot].get_string(),
-                                                  lock.mode));
+      for (const plan::LockedTable& locked : lock_.tables) {
+        const auto [table, key] = locate_row(locked);
+        TRY(get_frame().context->transaction->get(table->get_clustered_index().tree, key,
+                                                  locked.lock.mode));
       }
     } while (++row_count < std::min(row_limit_, kMaxRowCount) && TRY(get_input().advance()));
     return {};

@@ -5,6 +5,7 @@
 #include "sql/evaluator/evaluator.h"
 #include "sql/executor/lookup_cache.h"
 #include "sql/executor/operator.h"
+#include "sql/executor/partition_scan.h"
 #include "sql/executor/search_filter.h"
 #include "sql/table/snapshot_reader.h"
 #include "sql/table/table_reader.h"
@@ -345,12 +346,14 @@ std::unique_ptr<Operator> make_filtering_scan(Frame& frame, const plan::Node& ro
   plan::SlotSet read_slots;
   add_read_slots(conjuncts, read_slots);
   if (read_slots.contains(scan->get_key_slot())) return nullptr;
+  if (scan->partitions) return make_partition_scan(frame, *scan, filter);
   return std::make_unique<TableScanOperator>(OperatorParts{.frame = frame}, *scan,
                                              plan_filter_stages(*scan, conjuncts), conjuncts);
 }
 
 std::unique_ptr<Operator> make_operator(OperatorParts parts, const plan::TableScan& scan) {
   Frame& frame = parts.frame;
+  if (scan.partitions) return make_partition_scan(frame, scan, /*filter=*/nullptr);
   return add_lookup_cache(frame, scan, std::make_unique<TableScanOperator>(std::move(parts), scan));
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/plan/partition_tree.h"
 #include "sql/plan/traversal.h"
 
 namespace quorate::executor {
@@ -127,15 +128,23 @@ void WriteQueue::register_modify(const plan::Modify& other, TableWriter& writer)
   for (const plan::Modify& action : other.merge_actions) {
     register_modify(action, writer);
   }
-  if (other.kind == Kind::kDelete) {
-    writer.expect_changes(*other.table, ColumnMask(other.table->columns.size(), true));
-  } else if (!other.updated_columns.empty()) {
-    writer.expect_changes(*other.table, other.updated_columns);
+  const std::span<const TableSchema* const> targets =
+      other.partitions ? other.partitions->get_leaves() : std::span(&other.table, 1);
+  // An update of a partitioned table deletes the rows that it moves.
+  const bool can_delete =
+      other.kind == Kind::kDelete || (other.partitions && other.kind == Kind::kUpdate);
+  const ColumnMask columns =
+      can_delete ? ColumnMask(other.table->columns.size(), true) : other.updated_columns;
+  for (const TableSchema* target : targets) {
+    if (!columns.empty()) writer.expect_changes(*target, columns);
   }
-  if (other.table != &table || !other.on_conflict) return;
+  const auto target = std::ranges::find(targets, &table);
+  if (target == targets.end() || !other.on_conflict) return;
   // For DO NOTHING, the table itself shows the keys that were written at once.
   if (!other.on_conflict->updated_row && !other.is_deferred) return;
-  for (const IndexSchema* index : other.on_conflict->arbiters) {
+  for (const IndexSchema* index : other.partitions
+                                      ? other.leaf_targets[target - targets.begin()].arbiters
+                                      : other.on_conflict->arbiters) {
     if (std::ranges::count(arbiters_, index->id, &Arbiter::index_id) > 0) continue;
     arbiters_.push_back({index->id, IndexEncoder(table, *index),
                          RowDecoder(table, make_column_mask(table, index->get_column_indexes()))});

@@ -25,6 +25,8 @@ struct QualifiedName {
   std::string schema;
   std::string name;
   int position = 0;
+  // ONLY, which excludes the partitions of a table.
+  bool is_only = false;
 };
 
 struct TypeName {

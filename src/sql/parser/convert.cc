@@ -58,7 +58,8 @@ Result<ast::QualifiedName> convert_table_name(const RangeVar& relation) {
   }
   return ast::QualifiedName{.schema = copy_string(relation.schemaname),
                             .name = relation.relname,
-                            .position = get_position(relation.location)};
+                            .position = get_position(relation.location),
+                            .is_only = !relation.inh};
 }
 
 Result<ast::TypeName> convert_type_name(const TypeName& type_name) {

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/parser/convert_partition.h"
 #include "sql/parser/keywords.h"
 
 namespace quorate {
@@ -62,8 +63,7 @@ Result<ast::LikeClause> convert_like_clause(const TableLikeClause& clause, std::
 
 Result<ast::DdlStatement> convert_create_table(const CreateStmt& statement) {
   TRY(reject_unsupported(
-      {{statement.partbound != nullptr || statement.partspec != nullptr, "table partitioning"},
-       {statement.inhRelations != nullptr, "table inheritance"},
+      {{statement.inhRelations != nullptr && statement.partbound == nullptr, "table inheritance"},
        {statement.ofTypename != nullptr, "a typed table"},
        {statement.oncommit != ONCOMMIT_NOOP, "ON COMMIT"},
        {statement.tablespacename != nullptr, "TABLESPACE"},
@@ -71,6 +71,7 @@ Result<ast::DdlStatement> convert_create_table(const CreateStmt& statement) {
   TRY(check_storage_parameters(statement.options));
   ast::CreateTable result{.name = TRY(convert_new_name(*statement.relation)),
                           .if_not_exists = statement.if_not_exists};
+  TRY(convert_partition_clauses(statement, result));
   for (const Node* element : get_elements(statement.tableElts)) {
     if (get_tag(element) == T_ColumnDef) {
       TRY(convert_column(cast_node<ColumnDef>(element), result.elements));
@@ -289,11 +290,8 @@ std::string_view get_unsupported_action_name(AlterTableType type) {
     case AT_ForceRowSecurity:
     case AT_NoForceRowSecurity:
       return "ROW LEVEL SECURITY";
-    case AT_AttachPartition:
-      return "ATTACH PARTITION";
-    case AT_DetachPartition:
     case AT_DetachPartitionFinalize:
-      return "DETACH PARTITION";
+      return "DETACH PARTITION ... FINALIZE";
     case AT_EnableAlwaysTrig:
     case AT_EnableReplicaTrig:
       return "ENABLE ALWAYS or REPLICA TRIGGER";
@@ -511,6 +509,8 @@ Result<std::optional<ast::DdlStatement>> convert_ddl_statement(const Node* node,
     case T_TruncateStmt:
       return convert_truncate(cast_node<TruncateStmt>(node));
     case T_AlterTableStmt:
+      if (auto command = TRY(convert_partition_command(cast_node<AlterTableStmt>(node))))
+        return command;
       if (cast_node<AlterTableStmt>(node).objtype != OBJECT_TABLE) return std::nullopt;
       return convert_alter_table(cast_node<AlterTableStmt>(node));
     case T_CommentStmt:

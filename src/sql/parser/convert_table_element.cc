@@ -192,8 +192,9 @@ Result<ast::KeyColumn> convert_key_column(const IndexElem& element) {
 }
 
 Result<void> convert_column(const ColumnDef& column, ast::TableElements& elements) {
-  ast::ColumnDefinition result{.name = column.colname,
-                               .type = TRY(convert_type_name(*column.typeName))};
+  ast::ColumnDefinition result{.name = column.colname};
+  // The column of a partition has no type.
+  if (column.typeName != nullptr) result.type = TRY(convert_type_name(*column.typeName));
   if (column.collClause != nullptr) {
     result.has_c_collation =
         TRY(check_collation(column.collClause->collname, column.collClause->location));

@@ -109,11 +109,32 @@ struct LikeClause {
   bool copies_indexes = false;
 };
 
+// PARTITION BY.
+struct PartitionKey {
+  Partitioning::Strategy strategy = Partitioning::Strategy::kRange;
+  std::vector<std::string> columns;
+};
+
+// FOR VALUES, in which MINVALUE and MAXVALUE are column references. All are empty for DEFAULT.
+struct PartitionBound {
+  std::vector<Expression> list_values;
+  std::vector<Expression> lower_values;
+  std::vector<Expression> upper_values;
+};
+
+struct PartitionOf {
+  QualifiedName table;
+  PartitionBound bound;
+};
+
 struct CreateTable {
   QualifiedName name;
   bool if_not_exists = false;
   TableElements elements;
   std::vector<LikeClause> like_clauses;
+  std::optional<PartitionKey> partition_key;
+  // If set, the columns of elements have no types, and add options to the inherited ones.
+  std::optional<PartitionOf> partition_of;
 };
 
 struct CreateTableAs {
@@ -266,6 +287,22 @@ struct AlterTable {
   std::vector<TableAction> actions;
 };
 
+// ALTER TABLE or ALTER INDEX ... ATTACH PARTITION.
+struct AttachPartition {
+  QualifiedName relation;
+  bool if_exists = false;
+  QualifiedName partition;
+  // Absent for an index.
+  std::optional<PartitionBound> bound;
+};
+
+struct DetachPartition {
+  QualifiedName table;
+  bool if_exists = false;
+  QualifiedName partition;
+  bool is_concurrent = false;
+};
+
 struct RenameObject {
   ObjectKind kind = ObjectKind::kTable;
   QualifiedName name;
@@ -392,12 +429,12 @@ struct DropPublications {
 
 struct DdlStatement {
   std::variant<CreateTable, CreateTableAs, CreateIndex, Reindex, CreateView, CreateSequence,
-               AlterSequence, DropObjects, Truncate, AlterTable, RenameObject, SetComment,
-               CreateEnum, AddEnumValue, RenameType, DropTypes, DefineRole, DropRoles,
-               ChangePrivileges, ChangeOwner, CreateNamespace, DropNamespaces, SetNamespaceComment,
-               CreateComposite, CreateDomain, AlterDomain, SetTypeComment, CreateExtension,
-               DropExtensions, CreateRoutine, AlterRoutine, DropRoutines, CreateTrigger,
-               ChangeTrigger, DefinePublication, DropPublications>
+               AlterSequence, DropObjects, Truncate, AlterTable, AttachPartition, DetachPartition,
+               RenameObject, SetComment, CreateEnum, AddEnumValue, RenameType, DropTypes,
+               DefineRole, DropRoles, ChangePrivileges, ChangeOwner, CreateNamespace,
+               DropNamespaces, SetNamespaceComment, CreateComposite, CreateDomain, AlterDomain,
+               SetTypeComment, CreateExtension, DropExtensions, CreateRoutine, AlterRoutine,
+               DropRoutines, CreateTrigger, ChangeTrigger, DefinePublication, DropPublications>
       body;
   // The command tag, such as "DROP INDEX".
   std::string tag;

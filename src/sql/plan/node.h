@@ -59,7 +59,18 @@ struct BoundIndex {
   [[nodiscard]] bool has_constant() const;
 };
 
-// Writes consecutive slots: the columns of the table, the stored key and the stored value.
+class PartitionTree;
+
+// A test of a partition key column that each row which the consumer of a scan needs satisfies.
+struct PartitionCondition {
+  std::uint16_t column_index = 0;
+  // kEqual unless key is a kValue.
+  ComparisonOperator comparison = ComparisonOperator::kEqual;
+  SearchKey key;
+};
+
+// Writes consecutive slots: the columns of the table, the stored key and the stored value. A scan
+// of partitions then writes the id of the row's table.
 struct TableScan {
   const TableSchema* table = nullptr;
   Slot first_slot = 0;
@@ -68,6 +79,10 @@ struct TableScan {
   bool skips_locked_rows = false;
   // It reads the rows that an UPDATE or DELETE changes.
   bool is_target = false;
+  // Set if the scan reads the partitions of table, each through its counterpart of index.
+  std::shared_ptr<const PartitionTree> partitions;
+  // One for each leaf that has indexes of its own. If it is planned, the leaf is searched by it.
+  std::vector<TableScan> leaf_scans;
 
   // Planned.
   const IndexSchema* index = nullptr;
@@ -80,11 +95,18 @@ struct TableScan {
   std::vector<bool> needed_columns;
   bool needs_key = false;
   bool needs_value = false;
+  std::vector<PartitionCondition> partition_conditions;
+  // The consumer relies on the order of index, also across partitions.
+  bool is_ordered = false;
 
   [[nodiscard]] Slot get_key_slot() const {
     return first_slot + static_cast<Slot>(table->columns.size());
   }
   [[nodiscard]] Slot get_value_slot() const { return get_key_slot() + 1; }
+  [[nodiscard]] Slot get_table_id_slot() const { return get_key_slot() + 2; }
+  [[nodiscard]] Slot get_slot_count() const {
+    return get_table_id_slot() - first_slot + (partitions ? 1 : 0);
+  }
 
   // Returns whether the planned scan searches for one whole key of a unique index.
   [[nodiscard]] bool is_point_lookup() const;
@@ -309,6 +331,8 @@ struct LockedTable {
   const TableSchema* table = nullptr;
   Slot key_slot = 0;
   RowLock lock;
+  // That of the scan.
+  std::shared_ptr<const PartitionTree> partitions;
 };
 
 // FOR UPDATE and FOR SHARE.
@@ -369,6 +393,14 @@ struct MergeClause {
   std::optional<std::size_t> action_index;
 };
 
+// What differs between the leaves of a partitioned table that a Modify changes.
+struct LeafTarget {
+  // Absent if they are those of the partitioned table.
+  std::optional<std::vector<RowCheck>> checks;
+  std::optional<std::vector<RowCheck>> conflict_checks;
+  std::vector<const IndexSchema*> arbiters;
+};
+
 // Changes one table, and outputs a row for each changed row.
 struct Modify {
   enum class Kind : std::uint8_t { kInsert, kUpdate, kDelete, kMerge };
@@ -389,6 +421,11 @@ struct Modify {
   // kMerge applies the first clause that holds for a row. key_slot is NULL if it has no match.
   std::vector<MergeClause> merge_clauses;
   std::vector<Modify> merge_actions;
+  // Set for a partitioned table, with a target for each leaf.
+  std::shared_ptr<const PartitionTree> partitions;
+  std::vector<LeafTarget> leaf_targets;
+  // The executor has derived this from the Modify of a partitioned table, for one leaf.
+  bool is_routed = false;
 
   // Planned. No part of a statement may see its writes, so they wait until its end unless the
   // planner shows that nothing would read them.

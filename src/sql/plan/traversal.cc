@@ -43,7 +43,11 @@ struct ExpressionVisitor {
   void operator()(MergeClause& clause) const { visit_all(clause.conjuncts); }
   void operator()(OnConflict& clause) const { visit_all(clause.updated_row, clause.conjuncts); }
 
-  void operator()(TableScan& scan) const { visit_all(scan.prefix, scan.lower, scan.upper); }
+  void operator()(PartitionCondition& condition) const { visit_all(condition.key); }
+  void operator()(LeafTarget& target) const { visit_all(target.checks, target.conflict_checks); }
+  void operator()(TableScan& scan) const {
+    visit_all(scan.prefix, scan.lower, scan.upper, scan.partition_conditions, scan.leaf_scans);
+  }
   void operator()(ValuesScan& scan) const { visit_all(scan.rows); }
   void operator()(FunctionScan& scan) const { visit_all(scan.calls); }
   void operator()(Filter& filter) const { visit_all(filter.preconditions, filter.conjuncts); }
@@ -53,7 +57,8 @@ struct ExpressionVisitor {
   void operator()(Window& window) const { visit_all(window.calls); }
   void operator()(Limit& limit) const { visit_all(limit.count, limit.offset); }
   void operator()(Modify& modify) const {
-    visit_all(modify.new_row, modify.on_conflict, modify.merge_clauses, modify.merge_actions);
+    visit_all(modify.new_row, modify.on_conflict, modify.merge_clauses, modify.merge_actions,
+              modify.leaf_targets);
   }
 
   template <typename OperationWithoutExpressions>
@@ -129,7 +134,7 @@ struct WrittenSlotCollector : SlotCollector {
   using SlotCollector::SlotCollector;
 
   void operator()(const TableScan& scan) const {
-    add_range(scan.first_slot, scan.get_value_slot() + 1 - scan.first_slot);
+    add_range(scan.first_slot, scan.get_slot_count());
   }
   void operator()(const VirtualScan& scan) const {
     add_range(scan.first_slot, scan.table->columns.size());

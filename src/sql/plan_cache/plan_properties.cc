@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "sql/catalog/system_objects.h"
+#include "sql/plan/partition_tree.h"
 #include "sql/plan/traversal.h"
 
 namespace quorate {
@@ -168,8 +169,11 @@ bool assigns_transaction_id(const Plan& plan) {
 
 std::vector<const TableSchema*> list_scanned_tables(const Plan& plan) {
   std::vector<const TableSchema*> tables;
-  std::ranges::transform(list_nodes<plan::TableScan>(plan), std::back_inserter(tables),
-                         &plan::TableScan::table);
+  for (const plan::TableScan* scan : list_nodes<plan::TableScan>(plan)) {
+    tables.push_back(scan->table);
+    if (scan->partitions)
+      std::ranges::copy(scan->partitions->get_leaves(), std::back_inserter(tables));
+  }
   return tables;
 }
 

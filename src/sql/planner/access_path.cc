@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "sql/plan/vector_operations.h"
+#include "sql/planner/partition_pruning.h"
 #include "sql/planner/time_bound.h"
 
 namespace quorate::planner {
@@ -366,6 +367,7 @@ AccessPaths list_access_paths(const TableScan& scan, const ConjunctList& conjunc
     }
     path.direction = direction.value_or(ScanDirection::kForward);
     path.estimate = {row_count, kSearchCost + scanned_row_count * row_cost, is_ordered};
+    if (scan.partitions) path.partition_conditions = select_partition_conditions(scan, conditions);
   }
   std::ranges::sort(paths, {}, [&](const AccessPath& path) {
     return std::pair(get_total_cost(path), path.index);
@@ -399,6 +401,10 @@ void apply_access_path(const AccessPath& path, TableScan& scan,
   scan.lower = make_bound(scan, path.lower);
   scan.upper = make_bound(scan, path.upper);
   scan.excludes_null = path.excludes_null;
+  scan.is_ordered = path.estimate.is_ordered;
+  for (const IndexCondition& condition : path.partition_conditions) {
+    scan.partition_conditions.push_back(make_partition_condition(scan, condition));
+  }
   conjuncts = plan::take_elements(
       conjuncts, [&](const Expression& conjunct) { return !is_enforced(path, conjunct); });
 }

@@ -61,6 +61,8 @@ struct AccessPath {
   bool excludes_null = false;
   ScanDirection direction = ScanDirection::kForward;
   Estimate estimate;
+  // The conditions on the partition key of a partitioned table.
+  std::vector<IndexCondition> partition_conditions;
 };
 
 // Returns whether every row that satisfies conjuncts is known to satisfy required.

@@ -9,6 +9,7 @@
 
 #include "sql/plan/traversal.h"
 #include "sql/planner/explain_json.h"
+#include "sql/planner/partition_pruning.h"
 #include "types/wire_format.h"
 
 namespace quorate {
@@ -172,10 +173,13 @@ class OperationFormatter {
     if (scan.lower) conditions.push_back(format_bound(*scan.lower, '>'));
     if (scan.upper) conditions.push_back(format_bound(*scan.upper, '<'));
     if (scan.excludes_null) conditions.push_back(format_column(conditions.size()) + " IS NOT NULL");
-    return fmt::format(
+    std::string text = fmt::format(
         "{}Scan on {}{}{}{}{}", scan.direction == ScanDirection::kBackward ? "Backward " : "",
         scan.table->name, scan.index->name.empty() ? "" : " using ", scan.index->name,
         conditions.empty() ? "" : ": ", fmt::join(conditions, " AND "));
+    if (!scan.partitions) return text;
+    format_.name_slot(scan.get_table_id_slot(), scan.table->name + ".tableoid");
+    return fmt::format("{} ({})", text, planner::describe_scanned_partitions(scan));
   }
 
   std::string operator()(const plan::VirtualScan& scan) const {

@@ -126,8 +126,8 @@ std::optional<IndexCondition> match_list(const TableScan& scan, const Expression
 }  // namespace
 
 bool reads_table(const TableScan& scan, const SlotSet& slots) {
-  // The last slot is the stored key, which a Memoize in a subquery can read.
-  return plan::has_slot_in_range(slots, scan.first_slot, scan.table->columns.size() + 1);
+  // The slots include the stored key, which a Memoize in a subquery can read.
+  return plan::has_slot_in_range(slots, scan.first_slot, scan.get_slot_count());
 }
 
 ConjunctList list_conjuncts(std::span<const Expression> conjuncts) {

@@ -9,6 +9,7 @@
 #include "sql/planner/index_choice.h"
 #include "sql/planner/index_union.h"
 #include "sql/planner/join_planner.h"
+#include "sql/planner/leaf_indexes.h"
 #include "sql/planner/leakproof.h"
 #include "sql/planner/optional_filter.h"
 #include "sql/planner/subquery_joins.h"
@@ -199,7 +200,9 @@ class NodeOptimizer {
       conjuncts_.clear();
       return std::move(*choice);
     }
-    apply_access_path(path, scan, conjuncts_);
+    std::vector<Expression> no_conjuncts;
+    apply_access_path(path, scan,
+                      plan_leaf_scans(scan, conjuncts, path) ? no_conjuncts : conjuncts_);
     PlannedNode result = add_planned_filter({.node = std::move(node_)}, take_conjuncts());
     return {std::move(result.node), path.estimate.row_count, path.estimate.is_ordered};
   }

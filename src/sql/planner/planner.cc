@@ -6,6 +6,7 @@
 
 #include "runtime/background.h"
 #include "sql/binder/binder.h"
+#include "sql/plan/partition_tree.h"
 #include "sql/plan/traversal.h"
 #include "sql/planner/finalize.h"
 #include "sql/planner/optimizer.h"
@@ -24,8 +25,24 @@ bool can_rescan_row(const plan::TableScan& scan, const std::vector<bool>& column
     return std::ranges::any_of(index.get_column_indexes(),
                                [&](std::uint16_t column_index) { return columns[column_index]; });
   };
+  for (std::size_t index = 0; scan.partitions && index < columns.size(); ++index) {
+    if (columns[index] && scan.partitions->is_key_column(index)) return true;
+  }
+  for (const plan::TableScan& leaf_scan : scan.leaf_scans) {
+    if (leaf_scan.index != nullptr && changes_key(*leaf_scan.index)) return true;
+  }
+  const auto changes_row_key = [&](const TableSchema* leaf) {
+    return changes_key(leaf->get_clustered_index());
+  };
+  if (scan.partitions && std::ranges::any_of(scan.partitions->get_leaves(), changes_row_key))
+    return true;
   return !scan.is_point_lookup() &&
          (changes_key(*scan.index) || changes_key(scan.table->get_clustered_index()));
+}
+
+bool has_index_with_constant(const plan::TableScan& scan) {
+  return std::ranges::any_of(scan.bound_indexes, &plan::BoundIndex::has_constant) ||
+         std::ranges::any_of(scan.leaf_scans, has_index_with_constant);
 }
 
 // Returns whether a stable function can change its result while the bound plan runs.
@@ -71,8 +88,7 @@ class StatementPlanner {
     visit_planned_nodes([&](Node& node) {
       const auto* scan = node.get_if<plan::TableScan>();
       if (scan == nullptr || (scan->is_point_lookup() && get_outer_slots(node).empty())) return;
-      plan_.has_index_with_constant |=
-          std::ranges::any_of(scan->bound_indexes, &plan::BoundIndex::has_constant);
+      plan_.has_index_with_constant |= has_index_with_constant(*scan);
     });
     if (!plan_.is_modifying) return;
     // All writes are deferred or none, which keeps their order for the foreign key actions.
@@ -133,8 +149,8 @@ class StatementPlanner {
     visit_planned_nodes([&](Node& node) {
       const auto* scan = node.get_if<plan::TableScan>();
       const auto* modify = node.get_if<Modify>();
-      if ((scan != nullptr && scan->table == table) ||
-          (modify != nullptr && modify->table == table)) {
+      if ((scan != nullptr && may_share_rows(*scan->table, *table)) ||
+          (modify != nullptr && may_share_rows(*modify->table, *table))) {
         ++use_count;
       }
     });

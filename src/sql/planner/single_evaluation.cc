@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/partitions.h"
 #include "sql/plan/traversal.h"
 #include "sql/planner/row_identity.h"
 
@@ -48,7 +49,9 @@ bool locks_changed_table(const Plan& plan, const Node& root) {
     }));
   };
   const auto is_changed = [&](const plan::LockedTable& locked) {
-    return std::ranges::count(plan.changed_tables, locked.table) > 0;
+    return std::ranges::any_of(plan.changed_tables, [&](const TableSchema* table) {
+      return may_share_rows(*table, *locked.table);
+    });
   };
   const auto inspect_node = [&](const Node& node) {
     visit_expressions(node, queue_subqueries);

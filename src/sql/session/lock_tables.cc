@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/partitions.h"
 #include "sql/plan/privileges.h"
 
 namespace quorate {
@@ -30,7 +31,9 @@ Result<std::vector<ObjectId>> resolve_table_ids(const ast::LockTables& statement
     if (table == nullptr)
       return make_error(ErrorCode::kWrongObjectType, R"("{}" is not a table)", name.name);
     TRY(check_lock_privilege(context, table->id));
-    ids.push_back(table->id);
+    for (const TableSchema* member : list_table_hierarchy(*context.catalog, *table)) {
+      if (member == table || !name.is_only) ids.push_back(member->id);
+    }
   }
   return ids;
 }

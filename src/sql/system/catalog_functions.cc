@@ -12,6 +12,7 @@
 #include "sql/plan/privileges.h"
 #include "sql/system/catalog_listing.h"
 #include "sql/system/definitions.h"
+#include "sql/system/partition_tables.h"
 #include "sql/system/qualified_names.h"
 #include "sql/system/system_catalog.h"
 #include "sql/system/table_builder.h"
@@ -329,6 +330,7 @@ Result<Value> evaluate_acldefault(StatementContext& context, Arguments arguments
 // The catalog tables hold expressions as SQL text already.
 Result<Value> evaluate_get_expr(StatementContext& context, Arguments arguments) {
   const std::string_view sql = arguments[0].get_string();
+  if (is_partition_bound(sql)) return arguments[0];
   if (arguments[1].get_integer() != 0)
     return make_value(TRY(format_visible_expression(context, sql)));
   // Without a relation, it can be the list in pg_proc.proargdefaults.

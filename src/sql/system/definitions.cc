@@ -86,9 +86,10 @@ std::string format_index_definition(IndexReference index, std::string_view table
     clauses = fmt::format(" WITH (shard_by_writer='{}')", index.index->is_sharded ? "on" : "off");
   }
   if (!index.index->predicate_sql.empty()) clauses += " WHERE " + index.index->predicate_sql;
-  return fmt::format("CREATE {}INDEX {} ON {} USING btree ({}){}",
+  return fmt::format("CREATE {}INDEX {} ON {}{} USING btree ({}){}",
                      index.index->is_unique() ? "UNIQUE " : "", quote_identifier(index.index->name),
-                     table_name, fmt::join(columns, ", "), clauses);
+                     index.table->partitioning ? "ONLY " : "", table_name, fmt::join(columns, ", "),
+                     clauses);
 }
 
 std::string format_constraint_definition(const ConstraintEntry& constraint,

@@ -35,14 +35,12 @@ constexpr auto kEmptyTables = std::to_array<EmptyTable>({
      "oid srvname:name srvowner srvfdw srvtype:text srvversion:text srvacl:text[] "
      "srvoptions:text[]"},
     {3118, "pg_foreign_table", "ftrelid ftserver ftoptions:text[]"},
-    {2611, "pg_inherits", "inhrelid inhparent inhseqno:int4 inhdetachpending:bool"},
     {3394, "pg_init_privs", "objoid classoid objsubid:int4 privtype:char initprivs:text[]"},
     {2995, "pg_largeobject_metadata", "oid lomowner lomacl:text[]"},
     {12004, "pg_matviews", "schemaname:name matviewname:name definition:text"},
     {2617, "pg_operator",
      "oid oprname:name oprnamespace oprowner oprkind:char oprleft oprright oprcode"},
     {2753, "pg_opfamily", "oid opfmethod opfname:name opfnamespace opfowner"},
-    {3350, "pg_partitioned_table", "partrelid partstrat:char partclass:oidvector"},
     {12242, "pg_policies",
      "schemaname:name tablename:name policyname:name permissive:text roles:name[] cmd:text "
      "qual:text with_check:text"},

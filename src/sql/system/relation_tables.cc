@@ -4,10 +4,12 @@
 
 #include "sql/catalog/column_collation.h"
 #include "sql/catalog/object_names.h"
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/published_table.h"
 #include "sql/system/catalog_listing.h"
 #include "sql/system/definitions.h"
 #include "sql/system/operator_classes.h"
+#include "sql/system/partition_tables.h"
 #include "sql/system/system_catalog.h"
 #include "sql/system/table_builder.h"
 
@@ -26,7 +28,8 @@ std::vector<std::int16_t> get_attribute_numbers(const ColumnList& columns) {
 }
 
 ObjectId get_access_method(const RelationEntry& relation) {
-  if (relation.table == nullptr) return 0;
+  if (relation.table == nullptr || (relation.index == nullptr && relation.table->partitioning))
+    return 0;
   return relation.index == nullptr ? kHeapAccessMethodId : kBtreeAccessMethodId;
 }
 
@@ -74,14 +77,17 @@ void add_pg_class(SystemObjects& objects) {
         }},
        {"relisshared", kBool, false},
        {"relpersistence", kChar, 'p'},
-       {"relkind", kChar, [](const Item& item) { return static_cast<char>(item.kind); }},
+       {"relkind", kChar, get_relation_kind_code},
        {"relnatts", kInt2, count_attributes},
        {"relchecks", kInt2,
         [](const Item& item) { return is_stored_table(item) ? item.table->checks.size() : 0; }},
        {"relhasrules", kBool, false},
        // PostgreSQL enforces foreign keys by triggers, and psql looks for them only if this is set.
        {"relhastriggers", kBool, &Item::has_triggers},
-       {"relhassubclass", kBool, false},
+       {"relhassubclass", kBool,
+        [](const Item& item) {
+          return item.table != nullptr && !list_partition_ids(*item.table).empty();
+        }},
        {"relrowsecurity", kBool, false},
        {"relforcerowsecurity", kBool, false},
        {"relispopulated", kBool, true},
@@ -89,7 +95,8 @@ void add_pg_class(SystemObjects& objects) {
         [](const Item& item) {
           return is_stored_table(item) ? get_identity_code(item.table->replica_identity) : 'n';
         }},
-       {"relispartition", kBool, false},
+       {"relispartition", kBool,
+        [](const Item& item) { return get_partitioned_relation_id(item) != 0; }},
        {"relfrozenxid", kXid8, 0},
        {"relminmxid", kXid8, 0},
        {"relacl", kTextArray,
@@ -98,7 +105,7 @@ void add_pg_class(SystemObjects& objects) {
                                     item.kind == RelationKind::kSequence ? "s" : "r");
         }},
        {"reloptions", kTextArray, kNull},
-       {"relpartbound", kText, kNull}},
+       {"relpartbound", kText, find_partition_bound}},
       {{"relpages", "quorate_page_count"}, {"reltuples", "quorate_row_count"}});
 }
 
@@ -132,6 +139,10 @@ std::vector<ColumnEntry> list_attributes(const StatementContext& context) {
 
 bool is_dropped(const ColumnEntry& entry) {
   return is_stored_table(entry.relation) && entry.column->name.empty();
+}
+
+bool is_inherited(const ColumnEntry& entry) {
+  return is_stored_table(entry.relation) && entry.relation.table->partitioned_table_id != 0;
 }
 
 std::string get_attribute_name(const ColumnEntry& entry) {
@@ -180,8 +191,8 @@ void add_pg_attribute(SystemObjects& objects) {
           return is_stored_table(item.relation) && item.column->is_generated() ? 's' : '\0';
         }},
        {"attisdropped", kBool, is_dropped},
-       {"attislocal", kBool, true},
-       {"attinhcount", kInt4, 0},
+       {"attislocal", kBool, std::not_fn(is_inherited)},
+       {"attinhcount", kInt4, is_inherited},
        {"attcollation", kOid, get_column_collation_id},
        {"attacl", kTextArray, kNull},
        {"attoptions", kTextArray, kNull},
@@ -255,7 +266,10 @@ void add_pg_index(SystemObjects& objects) {
        {"indisexclusion", kBool, false},
        {"indimmediate", kBool, true},
        {"indisclustered", kBool, false},
-       {"indisvalid", kBool, [](const Item& item) { return item.index->is_readable; }},
+       {"indisvalid", kBool,
+        [](const Item& item, const StatementContext& context) {
+          return is_index_valid(*context.catalog, item);
+        }},
        {"indisready", kBool, true},
        {"indislive", kBool, true},
        {"indisreplident", kBool,
@@ -305,7 +319,8 @@ void add_pg_constraint(SystemObjects& objects) {
        {"contypid", kOid,
         [](const Item& item) { return item.domain ? get_oid(item.domain->type) : 0; }},
        {"conindid", kOid, [](const Item& item) { return item.check ? 0 : item.index.index->id; }},
-       {"conparentid", kOid, 0},
+       {"conparentid", kOid,
+        [](const Item& item) { return item.check ? 0 : get_inherited_id(item); }},
        {"confrelid", kOid,
         [](const Item& item) { return item.foreign_key ? item.index.table->id : 0; }},
        {"confupdtype", kChar,
@@ -313,8 +328,8 @@ void add_pg_constraint(SystemObjects& objects) {
        {"confdeltype", kChar,
         [](const Item& item) { return get_action_code(item, &ForeignKey::on_delete); }},
        {"confmatchtype", kChar, [](const Item& item) { return item.foreign_key ? 's' : ' '; }},
-       {"conislocal", kBool, true},
-       {"coninhcount", kInt4, 0},
+       {"conislocal", kBool, [](const Item& item) { return get_inherited_id(item) == 0; }},
+       {"coninhcount", kInt4, [](const Item& item) { return get_inherited_id(item) != 0; }},
        {"connoinherit", kBool, [](const Item& item) { return item.check == nullptr; }},
        {"conkey", kInt2Array,
         [](const Item& item) {
@@ -380,6 +395,7 @@ void add_relation_tables(SystemObjects& objects) {
   add_pg_constraint(objects);
   add_pg_sequence(objects);
   add_pg_description(objects);
+  add_partition_objects(objects);
   add_convenience_views(objects);
 }
 

@@ -298,7 +298,7 @@ void add_pg_trigger(SystemObjects& objects) {
       objects, {kPgTriggerId, "pg_trigger"}, list_triggers,
       {{"oid", kOid, &Item::id},
        {"tgrelid", kOid, [](const Item& item) { return item.table->id; }},
-       {"tgparentid", kOid, 0},
+       {"tgparentid", kOid, &Item::inherited_id},
        {"tgname", kName, &Item::name},
        {"tgfoid", kOid, &Item::routine_id},
        {"tgtype", kInt2, get_type_bits},

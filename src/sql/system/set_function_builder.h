@@ -12,7 +12,7 @@ namespace quorate {
 // Takes one value for each output field.
 using RowAppender = std::function<Result<void>(std::initializer_list<Value>)>;
 
-// Adds a function that returns a set of rows with at least two fields.
+// Adds a function that returns a set of rows.
 inline void add_set_function(
     SystemObjects& objects, SystemFunction function, std::vector<RecordField> fields,
     std::function<Result<void>(StatementContext&, std::span<const Value>, const RowAppender&)>
@@ -22,12 +22,13 @@ inline void add_set_function(
   for (const RecordField& field : fields) {
     types.push_back(field.type.id);
   }
-  function.result_type = {TypeId::kRecord};
+  function.result_type = {types.size() == 1 ? types.front() : TypeId::kRecord};
   function.output_fields = std::move(fields);
   function.append_rows = [types = std::move(types), generate = std::move(generate_rows)](
                              StatementContext& context, std::span<const Value> arguments,
                              RowStore& rows) {
     return generate(context, arguments, [&](std::initializer_list<Value> row) -> Result<void> {
+      if (row.size() == 1) return rows.append_row(row);
       const Value record = TRY(make_record(TypeId::kRecord, types, row));
       return rows.append_row({&record, 1});
     });

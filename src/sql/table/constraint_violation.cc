@@ -16,21 +16,21 @@ bool may_show_values(const StatementContext& context, const TableSchema& table) 
   return has_privilege(*context.catalog, context.role_id, {table.id, Privilege::kSelect});
 }
 
+}  // namespace
+
 std::string describe_failing_row(StatementContext& context, const TableSchema& table,
                                  std::span<const Value> row) {
   if (!may_show_values(context, table)) return "";
-  constexpr std::size_t kMaxValueBytes = 64;
+  constexpr std::size_t kMaxShownBytes = 64;
   std::vector<std::string> values;
   for (std::size_t column_index = 0; column_index < table.columns.size(); ++column_index) {
     const std::string text =
         format_value(table.columns[column_index].type.id, row[column_index], context.evaluation);
-    values.push_back(fmt::format("{}{}", truncate_to_bytes(text, kMaxValueBytes),
-                                 text.size() > kMaxValueBytes ? "..." : ""));
+    values.push_back(fmt::format("{}{}", truncate_to_bytes(text, kMaxShownBytes),
+                                 text.size() > kMaxShownBytes ? "..." : ""));
   }
   return fmt::format("Failing row contains ({}).", fmt::join(values, ", "));
 }
-
-}  // namespace
 
 bool is_row_error(const Error& error) {
   // Cardinality violations, data exceptions and integrity constraint violations.

@@ -18,6 +18,10 @@ namespace quorate {
 Result<void> check_not_null(StatementContext& context, const TableSchema& table,
                             std::span<const Value> row);
 
+// Returns the detail of an error about row.
+std::string describe_failing_row(StatementContext& context, const TableSchema& table,
+                                 std::span<const Value> row);
+
 // Returns the kCheckViolation for row.
 Failure make_check_violation(StatementContext& context, const TableSchema& table,
                              const CheckConstraint& check, std::span<const Value> row);

@@ -71,6 +71,14 @@ std::optional<Kind> choose_child_check(StatementContext& context, const TableSch
   return std::nullopt;
 }
 
+// One search of the partitioned table finds the children in all partitions, and lets an action move
+// them. A deferred search would miss a partition that the transaction detaches before it.
+bool is_enforced_through_partitioned_table(const ForeignKey& key, bool is_delete) {
+  return key.inherited_id != 0 &&
+         (key.timing == ConstraintTiming::kNotDeferrable ||
+          (is_delete ? key.on_delete : key.on_update) != ReferentialAction::kNoAction);
+}
+
 std::string encode_parent_key(IndexReference parent, std::span<const Value> key) {
   std::string encoded_key;
   for (std::size_t position = 0; position < key.size(); ++position) {
@@ -180,6 +188,7 @@ Result<void> record_parent_change(StatementContext& context,
                                   std::span<const Value> old_row, std::span<const Value> new_row) {
   const IndexSchema* invalidated_index = nullptr;
   for (const ForeignKeyReference& constraint : referencing_keys) {
+    if (is_enforced_through_partitioned_table(*constraint.foreign_key, new_row.empty())) continue;
     const auto [parent, index] = get_parent_index(*context.catalog, *constraint.foreign_key);
     const std::vector<std::uint16_t> column_indexes = index->get_column_indexes();
     if (!is_key_affected(*parent, column_indexes, old_row, new_row, are_identical)) continue;

@@ -8,6 +8,15 @@
 #include "sql/parser/parser.h"
 
 namespace quorate {
+namespace {
+
+TriggerQueue& open_queue(StatementContext& context) {
+  std::unique_ptr<TriggerQueue>& queue = context.statement->triggers;
+  if (!queue) queue = std::make_unique<TriggerQueue>(context.get_memory_limits(MemoryUse::kQuery));
+  return *queue;
+}
+
+}  // namespace
 
 TableTriggers::TableTriggers(const TableSchema& table, TriggerEvent event,
                              ColumnMask updated_columns)
@@ -29,8 +38,7 @@ TableTriggers::TableTriggers(const TableSchema& table, TriggerEvent event,
 
 Result<void> TableTriggers::begin_statement(StatementContext& context) {
   if (triggers_.empty()) return {};
-  std::unique_ptr<TriggerQueue>& queue = context.statement->triggers;
-  if (!queue) queue = std::make_unique<TriggerQueue>(context.get_memory_limits(MemoryUse::kQuery));
+  TriggerQueue* const queue = &open_queue(context);
   for (TriggerQueue::Change& change : queue->changes) {
     if (change.table != table_ || change.event != event_) continue;
     for (std::size_t index = 0; index < updated_columns_.size(); ++index) {
@@ -63,8 +71,7 @@ Result<void> TableTriggers::queue_after_row(StatementContext& context, const Val
   for (Trigger& trigger : triggers_) {
     if (trigger.schema->is_before || !trigger.schema->is_for_each_row) continue;
     const TriggerCall call{table_, trigger.schema, event_, old_row, new_row};
-    if (TRY(evaluate_condition(context, trigger, call)))
-      TRY(context.statement->triggers->add_call(call));
+    if (TRY(evaluate_condition(context, trigger, call))) TRY(open_queue(context).add_call(call));
   }
   return {};
 }

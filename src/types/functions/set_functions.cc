@@ -176,12 +176,9 @@ void register_set_functions(Registry& registry) {
   add_json_functions<kJson>(registry);
   add_json_functions<kJsonb>(registry);
 
-  // The JDBC driver and psql call these two. No table is partitioned.
+  // The JDBC driver calls this.
   registry.add_set_function("_pg_expandarray", {kAnyArray}, {{"x", kAnyElement}, {"n", kInt4}},
                             list_numbered_elements);
-  registry.add_set_function(
-      "pg_partition_ancestors", {kRegclass}, {{"relid", kRegclass}},
-      [](const Call&) -> Generator { return std::make_unique<StoredRows>(std::vector<Value>()); });
 }
 
 }  // namespace quorate

@@ -14,7 +14,7 @@ TEST(UnsupportedFeatureTest, ErrorNamesTheFeature) {
       {"SELECT (SELECT c.relfilenode) FROM pg_class c", "relfilenode"},
       {"ALTER TABLE t ENABLE ROW LEVEL SECURITY", "ROW LEVEL SECURITY"},
       {"CREATE PUBLICATION p FOR TABLE t WHERE (true)", "row filter"},
-      {"ALTER TABLE t ATTACH PARTITION p DEFAULT", "ATTACH PARTITION"},
+      {"CREATE TABLE t (id int) PARTITION BY HASH (id)", "hash partitioning"},
       {"CREATE EVENT TRIGGER g ON sql_drop EXECUTE FUNCTION f()", "CREATE EVENT TRIGGER is"},
       {"REFRESH MATERIALIZED VIEW v", "REFRESH MATERIALIZED VIEW is"},
       {"DROP TEXT SEARCH DICTIONARY d", "DROP TEXT SEARCH DICTIONARY is"},

@@ -206,6 +206,34 @@ Workload define_further_indexes() {
           "CREATE INDEX ON payments (country_id)", "CREATE INDEX ON redemptions (customer_id)"}};
 }
 
+// Runs after the indexes of services exist, and before its foreign keys do.
+Workload define_daily_partitions() {
+  Workload workload = {
+      .description = "services with items, events and redemptions in 90 daily partitions each",
+      .extends_freight = false};
+  for (const auto [table, parent_column] : {std::pair("order_items", "order_id"),
+                                            {"order_events", "order_id"},
+                                            {"redemptions", "promotion_id"}}) {
+    workload.constraints.push_back(fmt::format(R"(DO $$ BEGIN
+        ALTER TABLE {0} RENAME TO unpartitioned;
+        ALTER SEQUENCE IF EXISTS {0}_id_seq OWNED BY NONE;
+        CREATE TABLE {0} (LIKE unpartitioned INCLUDING DEFAULTS) PARTITION BY RANGE (created_at);
+        DROP TABLE unpartitioned;
+        ALTER TABLE {0} ADD PRIMARY KEY (id, created_at);
+        CREATE INDEX {0}_by_{1} ON {0} ({1}, created_at);
+        CREATE INDEX {0}_by_created_at ON {0} (created_at);
+        FOR age IN -1..88 LOOP
+          EXECUTE format('CREATE TABLE %I PARTITION OF {0} FOR VALUES FROM (%L) TO (%L)',
+                         '{0}_' || to_char(current_date - age, 'YYYYMMDD'),
+                         current_date - age, current_date - age + 1);
+        END LOOP;
+        CREATE TABLE {0}_later PARTITION OF {0} DEFAULT;
+      END $$)",
+                                               table, parent_column));
+  }
+  return workload;
+}
+
 }  // namespace
 
 std::string format_loaded_key(KeyType key_type, std::int64_t row_index) {
@@ -234,6 +262,7 @@ std::map<std::string, Workload> define_services_features() {
        services::define_index_removal(services::kTablesWithCreatedAt, "created_at")},
       {"no-updated-at-indexes",
        services::define_index_removal(services::kTablesWithUpdatedAt, "updated_at")},
+      {"daily-partitions", services::define_daily_partitions()},
       {"more-indexes", services::define_further_indexes()}};
 }
 
