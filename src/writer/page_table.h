@@ -99,7 +99,7 @@ class PageTable : public LatchedPageMap<PageEntry> {
   }
 
  private:
-  static constexpr unsigned kGenerationBits = 12;
+  static constexpr unsigned kGenerationBits = 9;
 
   static std::size_t get_generation_index(PageId page) {
     return hash_page(page) >> (64 - kGenerationBits);

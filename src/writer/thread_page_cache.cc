@@ -9,7 +9,7 @@ namespace quorate {
 namespace {
 
 constexpr std::size_t kMinSlotCount = 16;
-constexpr std::size_t kMaxSlotCount = 1024;
+constexpr std::size_t kMaxSlotCount = 512;
 // An invalid copy retains the cells of its version, which the shared cache does not count.
 constexpr std::size_t kSharedPagesPerSlot = 32;
 // One transaction reads a leaf that it writes fewer times.
