@@ -30,12 +30,21 @@ void ClientFiber::set_interrupt(std::optional<Error> error) {
   waiter_->notify();
 }
 
-void ClientFiber::wait_for_outcome(const Attempt& attempt, std::uint64_t tick_count) {
-  const NodeContext& context = writer_.get_context();
-  const std::uint64_t timeout_tick = context.get_tick_count() + tick_count;
-  attempt.get_waiters().add(waiter_);
-  wait_until(writer_.get_progress_waiters(),
-             [&] { return attempt.has_result() || context.get_tick_count() >= timeout_tick; });
+void ClientFiber::wait_for_outcome(const AttemptRef& attempt, Duration timeout) {
+  // The timer cannot be cancelled, and would wake a later wait on waiter_ early.
+  struct TimedWaiter : Waiter {
+    bool has_timed_out = false;
+  };
+  const auto waiter = std::make_shared<TimedWaiter>();
+  find_current_loop()->schedule(timeout, [waiter] {
+    waiter->has_timed_out = true;
+    waiter->notify();
+  });
+  writer_.get_monitor().dispatch_task([attempt, wake_up = WakeUp(waiter)]() mutable {
+    attempt->has_result() ? wake_up.notify() : attempt->get_waiters().add(std::move(wake_up));
+  });
+  waiter->wait_until([&] { return waiter->has_timed_out || attempt->has_result(); });
+  slice_end_.reset();
 }
 
 Result<void> ClientFiber::wait_until_available() {

@@ -12,7 +12,7 @@ namespace quorate {
 class ReadView;
 
 // The fiber on which one runner's transactions execute: how it waits, yields and is interrupted.
-// The functions that take a WaitList, and wait_for_outcome, require the writer's lock.
+// The functions that take a WaitList require the writer's lock.
 class ClientFiber {
  public:
   explicit ClientFiber(Writer& writer) : writer_(writer) {}
@@ -63,8 +63,8 @@ class ClientFiber {
   // interrupted. It may wake earlier. If it has slept, it no longer holds the lock.
   void submit_and_wait(const Attempt& attempt, absl::FunctionRef<bool()> try_submit);
 
-  // Suspends until attempt has a result, or for tick_count ticks. Ignores interrupts.
-  void wait_for_outcome(const Attempt& attempt, std::uint64_t tick_count);
+  // Suspends until attempt has a result, or for timeout. Ignores interrupts.
+  void wait_for_outcome(const AttemptRef& attempt, Duration timeout);
 
   // Waits briefly for a writer that is recovering. Fails with kUnavailable.
   Result<void> wait_until_available();

@@ -227,7 +227,7 @@ class Runner final : public TransactionRunner, private RowTransaction::LookupObs
   Result<Outcome> finish_commit(const AttemptRef& attempt, const Predecessors& predecessors);
   void record_unconfirmed_loss(const PreparedAttempt& prepared, Outcome& outcome);
   // Fails unless the submitted attempt is then committed or aborted.
-  Result<void> wait_for_commit(const Attempt& attempt);
+  Result<void> wait_for_commit(const AttemptRef& attempt_ref);
   // Returns whether every version committed as it was read (W6).
   Result<bool> wait_for_predecessors(std::span<const Predecessor> predecessors);
   Result<void> wait_for_schema_change(const Attempt& attempt);

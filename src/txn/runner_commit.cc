@@ -15,7 +15,7 @@ using std::chrono_literals::operator""ms;
 // had won, although their losers have claimed them meanwhile, and does not start another cascade.
 constexpr Priority kCascadeSeniority = Duration(250ms).count() * kSlotCount;
 constexpr Duration kSchemaChangeTimeout = 15'000ms;
-constexpr std::uint64_t kInterruptDelayTicks = 5;
+constexpr Duration kInterruptDelay = 100ms;
 
 Failure make_unknown_outcome_error(std::string_view cause) {
   return make_error(ErrorCode::kOutcomeUnknown, "the outcome of the commit is unknown: {}", cause);
@@ -115,7 +115,7 @@ Result<Runner::Outcome> Runner::finish_commit(const AttemptRef& attempt,
   if (!is_visible(attempt) || !attempt->altered_trees.empty() ||
       !std::ranges::all_of(predecessors, is_visible, &Predecessor::attempt)) {
     writer_.get_monitor().hold();
-    TRY(wait_for_commit(*attempt));
+    TRY(wait_for_commit(attempt));
     if (attempt->is_aborted()) {
       return Outcome{.kind = kAborted, .write_set = attempt, .reason = attempt->get_abort_reason()};
     }
@@ -144,10 +144,11 @@ void Runner::record_unconfirmed_loss(const PreparedAttempt& prepared, Outcome& o
 
 // As in PostgreSQL, an interrupt that races with a healthy commit loses. One that finds the attempt
 // appended has to wait, because it could not be reported as aborted.
-Result<void> Runner::wait_for_commit(const Attempt& attempt) {
+Result<void> Runner::wait_for_commit(const AttemptRef& attempt_ref) {
+  const Attempt& attempt = *attempt_ref;
   const auto has_result = [&] { return attempt.has_result(); };
   Result<void> interrupt = fiber_.wait_interruptibly(attempt.get_waiters(), has_result);
-  if (!interrupt) fiber_.wait_for_outcome(attempt, kInterruptDelayTicks);
+  if (!interrupt) fiber_.wait_for_outcome(attempt_ref, kInterruptDelay);
   if (attempt.is_voting()) {
     PROBE("commit.interrupted");
     writer_.get_pipeline().abort_attempt(attempt, AbortCause::kInterrupted);

@@ -12,30 +12,42 @@ namespace quorate {
 // Shared, so that a fiber may stop waiting while lists still name it. A late wake-up is harmless.
 using WaiterRef = std::shared_ptr<Waiter>;
 
-// The fibers to wake at the next occurrence of one event. Each Waiter is notified on the thread
-// that added it, so its fiber can test for the event and then wait without holding a lock.
-class WaitList {
+// Notifies a Waiter on the thread that constructs this, so that its fiber can test for an event and
+// then wait without holding a lock.
+class WakeUp {
  public:
-  void add(WaiterRef waiter) { entries_.push_back({find_current_loop(), std::move(waiter)}); }
+  explicit WakeUp(WaiterRef waiter) : waiter_(std::move(waiter)) {}
 
-  void notify_all() {
-    for (Entry& entry : entries_) {
-      if (entry.loop == nullptr || entry.loop->is_current_thread()) {
-        entry.waiter->notify();
-      } else {
-        Monitor::post_task(*entry.loop, [waiter = std::move(entry.waiter)] { waiter->notify(); });
-      }
+  // Any thread may call this, once.
+  void notify() {
+    if (loop_ == nullptr || loop_->is_current_thread()) {
+      waiter_->notify();
+    } else {
+      Monitor::post_task(*loop_, [waiter = std::move(waiter_)] { waiter->notify(); });
     }
-    entries_.clear();
   }
 
  private:
-  struct Entry {
-    EventLoop* loop = nullptr;
-    WaiterRef waiter;
-  };
+  EventLoop* loop_ = find_current_loop();
+  WaiterRef waiter_;
+};
 
-  absl::InlinedVector<Entry, 1> entries_;
+// The fibers to wake at the next occurrence of one event.
+class WaitList {
+ public:
+  void add(WakeUp wake_up) { wake_ups_.push_back(std::move(wake_up)); }
+  // Call on the thread of the fiber.
+  void add(WaiterRef waiter) { add(WakeUp(std::move(waiter))); }
+
+  void notify_all() {
+    for (WakeUp& wake_up : wake_ups_) {
+      wake_up.notify();
+    }
+    wake_ups_.clear();
+  }
+
+ private:
+  absl::InlinedVector<WakeUp, 1> wake_ups_;
 };
 
 }  // namespace quorate

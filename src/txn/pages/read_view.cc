@@ -121,13 +121,14 @@ std::optional<PageHandle> ReadView::find_unchanged_page(PageId page, const PageE
 // Returns the committed version that the view sees, if it is cached and needs no wait.
 std::optional<PageHandle> ReadView::find_committed_page(PageId page, const PageEntry& entry) const {
   if (included_commits_.has_writer_recovered()) return std::nullopt;
-  if (const Attempt* const author =
+  if (const AttemptRef* const author =
           included_commits_.is_empty()
               ? nullptr
               : included_commits_.find_last_author(*snapshot_, page, entry, point_key_)) {
     // The session's next snapshot must include what this one has shown.
-    if (!author->is_committed() || !reader_.is_published(*author)) return std::nullopt;
-    return IncludedCommits::get_written_page(*author, page);
+    const Attempt& attempt = **author;
+    if (!attempt.is_committed() || !reader_.is_published(attempt)) return std::nullopt;
+    return IncludedCommits::get_written_page(attempt, page);
   }
   if (!entry.newest.image) return std::nullopt;
   if (snapshot_->includes(entry.newest.origin)) {
@@ -172,14 +173,14 @@ Result<PageHandle> ReadView::read_page(PageId page, TreeId used_tree) {
 
 // Reads a page that is not cached, or may have changed since the view was taken.
 Result<PageHandle> ReadView::read_changed_page(PageId page) {
-  const MonitorScope lock = reader_.acquire_lock();
-  TRY(check_for_changes());
   const Snapshot& snapshot = *snapshot_;
   if (!included_commits_.is_empty()) {
     if (auto handle = included_commits_.read_page(fiber_, snapshot, page, point_key_)) {
       return std::move(*handle);
     }
   }
+  const MonitorScope lock = reader_.acquire_lock();
+  TRY(check_for_changes());
   if (const CommittedPage* const cached = reader_.find_at(page, snapshot)) {
     return make_handle(page, *cached);
   }

@@ -24,7 +24,7 @@ enum class Visibility : std::uint8_t {
 // So when a read finds that its page has changed since, a view that has seen no undecided version
 // continues at its snapshot, and one that has must be restarted.
 //
-// A read takes the writer's lock only to wait for a page or a commit.
+// A read takes the writer's lock only on a cache miss, or if a pending commit fails.
 class ReadView final : public TreeReader {
  public:
   // While this exists, only the entry of one key is of interest. A read then passes over the

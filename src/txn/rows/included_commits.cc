@@ -8,7 +8,7 @@
 namespace quorate {
 namespace {
 
-constexpr std::uint64_t kWaitTicks = 5;
+constexpr Duration kOutcomeTimeout = std::chrono::milliseconds(100);
 
 const PageAccess* find_write(const Attempt& attempt, PageId page) {
   const PageAccess* const access = attempt.find_access(page);
@@ -30,9 +30,9 @@ void append_unaborted(const PendingCommit& pending, std::vector<PendingCommit>& 
 
 }  // namespace
 
-const Attempt* IncludedCommits::find_last_author(const Snapshot& snapshot, PageId page,
-                                                 const PageEntry& entry,
-                                                 std::optional<std::string_view> key) const {
+const AttemptRef* IncludedCommits::find_last_author(const Snapshot& snapshot, PageId page,
+                                                    const PageEntry& entry,
+                                                    std::optional<std::string_view> key) const {
   if (entry.has_version && snapshot.includes(entry.newest.origin) &&
       entry.find_newest_write() == nullptr) {
     return nullptr;
@@ -47,14 +47,14 @@ const Attempt* IncludedCommits::find_last_author(const Snapshot& snapshot, PageI
         snapshot.includes({.slot = reader_->get_slot(), .index = attempt->get_log_index()})) {
       return nullptr;
     }
-    if (write->is_private || write->changes_link()) return attempt.get();
+    if (write->is_private || write->changes_link()) return &attempt;
     if (attempt->is_aborted()) continue;
     // The latch protects the base image of a write only while entry lists it.
     const auto undecided = entry.get_undecided_accesses();
     if (!key || attempt->is_committed() ||
         std::ranges::find(undecided, write, &UndecidedAccess::page) == undecided.end() ||
         affects_key(*write, *key)) {
-      return attempt.get();
+      return &attempt;
     }
   }
   return nullptr;
@@ -68,19 +68,30 @@ PageHandle IncludedCommits::get_written_page(const Attempt& author, PageId page)
 std::optional<PageHandle> IncludedCommits::read_page(ClientFiber& fiber, const Snapshot& snapshot,
                                                      PageId page,
                                                      std::optional<std::string_view> key) {
-  if (has_writer_recovered()) exclude_uncommitted();
-  while (true) {
-    const Attempt* const author = reader_->visit_page(
+  for (bool has_excluded_attempts = false;;) {
+    const AttemptRef* const author = reader_->visit_page(
         page, [&](const PageEntry& entry) { return find_last_author(snapshot, page, entry, key); });
+    // This follows the search, which a concurrent recovery may have misled.
+    if (!has_excluded_attempts && has_writer_recovered()) {
+      exclude_uncommitted();
+      has_excluded_attempts = true;
+      continue;
+    }
     if (author == nullptr) return std::nullopt;
-    const Attempt& attempt = *author;
-    if (attempt.is_committed()) return get_written_page(attempt, page);
+    const Attempt& attempt = **author;
+    if (attempt.is_committed()) {
+      // The session's next snapshot must include the commit, which the holder of the lock
+      // publishes.
+      const MonitorScope lock(reader_->is_published(attempt) ? Monitor::find_held()
+                                                             : &reader_->get_monitor());
+      return get_written_page(attempt, page);
+    }
     if (attempt.is_aborted()) {
       replace_list(list_unaborted());
       continue;
     }
     PROBE("txn.waited_for_pending_commit");
-    fiber.wait_for_outcome(attempt, kWaitTicks);
+    fiber.wait_for_outcome(*author, kOutcomeTimeout);
     if (!attempt.is_committed() && !attempt.is_aborted()) {
       PROBE("txn.excluded_pending_commits");
       exclude_uncommitted();
@@ -89,6 +100,7 @@ std::optional<PageHandle> IncludedCommits::read_page(ClientFiber& fiber, const S
 }
 
 std::vector<PendingCommit> IncludedCommits::list_unaborted() const {
+  const MonitorScope lock = reader_->acquire_lock();
   std::vector<PendingCommit> commits;
   for (const PendingCommit& pending : list_.commits) {
     append_unaborted(pending, commits);
@@ -102,6 +114,8 @@ void IncludedCommits::replace_list(std::vector<PendingCommit> commits) {
 }
 
 void IncludedCommits::exclude_uncommitted() {
+  // No attempt may commit between the tests of its predecessor and of itself.
+  const MonitorScope lock = reader_->acquire_lock();
   std::vector<PendingCommit> commits = list_unaborted();
   std::erase_if(commits,
                 [](const PendingCommit& pending) { return !pending.attempt->is_committed(); });
