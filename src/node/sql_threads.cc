@@ -8,10 +8,10 @@
 namespace quorate {
 namespace {
 
-// See journal/decisions/writer-threads.md. With fewer cores, one loop and its I/O threads use them
-// all. With more threads, they mostly wait for the writer's lock.
-constexpr std::size_t kMinCoreCount = 4;
-constexpr std::size_t kMaxDefaultThreadCount = 6;
+// See journal/decisions/committer.md. Several threads take a quarter more CPU time per commit, so
+// with fewer cores, one loop and its I/O threads are faster.
+constexpr std::size_t kMinDefaultThreadCount = 3;
+constexpr std::size_t kMaxDefaultThreadCount = 8;
 
 // The default is not /tmp, because that is often in memory.
 std::filesystem::path get_temporary_directory() {
@@ -30,9 +30,11 @@ SqlThreadPlan plan_sql_threads(std::optional<std::size_t> configured_count,
     });
   };
   std::size_t core_count = host_core_count / count_nodes_on_host(NodeRole::kWriter);
-  if (count_nodes_on_host(NodeRole::kStorage) > 0) core_count /= 2;
+  if (count_nodes_on_host(NodeRole::kStorage) > 0) core_count = core_count * 2 / 3;
   const std::size_t thread_count = configured_count.value_or(
-      core_count < kMinCoreCount ? 1 : std::min(core_count - 1, kMaxDefaultThreadCount));
+      core_count < kMinDefaultThreadCount
+          ? 1
+          : std::clamp(core_count - 1, kMinDefaultThreadCount, kMaxDefaultThreadCount));
   return {.thread_count = thread_count, .has_io_threads = core_count > 2 * thread_count};
 }
 

@@ -19,11 +19,12 @@ SqlThreadPlan plan_for_host(std::size_t core_count, std::size_t writer_count,
 
 TEST(SqlThreadsTest, DefaultFollowsTheCoresThatTheWriterDoesNotShare) {
   EXPECT_EQ(plan_for_host(2, 1, 0).thread_count, 1);
-  EXPECT_EQ(plan_for_host(8, 1, 6).thread_count, 3);
-  EXPECT_EQ(plan_for_host(8, 1, 0).thread_count, 6);
-  EXPECT_EQ(plan_for_host(64, 1, 0).thread_count, 6);
-  EXPECT_EQ(plan_for_host(32, 3, 6).thread_count, 4);
-  EXPECT_EQ(plan_for_host(32, 6, 6).thread_count, 1);
+  EXPECT_EQ(plan_for_host(8, 1, 6).thread_count, 4);
+  EXPECT_EQ(plan_for_host(8, 1, 0).thread_count, 7);
+  EXPECT_EQ(plan_for_host(64, 1, 0).thread_count, 8);
+  EXPECT_EQ(plan_for_host(32, 3, 6).thread_count, 5);
+  EXPECT_EQ(plan_for_host(32, 6, 6).thread_count, 3);
+  EXPECT_EQ(plan_for_host(16, 6, 6).thread_count, 1);
 }
 
 TEST(SqlThreadsTest, ConfiguredCountGetsIoThreadsOnlyWithSpareCores) {
