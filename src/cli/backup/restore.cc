@@ -32,7 +32,7 @@ bool is_repetition_error(const Error& error) {
   constexpr std::array kCodes = {kDuplicateTable,         kDuplicateObject,
                                  kDuplicateSchema,        kDuplicateColumn,
                                  kInvalidTableDefinition, kObjectNotInPrerequisiteState,
-                                 kInvalidSchemaName};
+                                 kInvalidSchemaName,      kWrongObjectType};
   return std::ranges::find(kCodes, error->code) != kCodes.end();
 }
 
