@@ -1,6 +1,7 @@
 // Recognizes retries by signature, and starts their turns at the opening statement.
 
 #include <algorithm>
+#include <utility>
 
 #include "base/probe.h"
 #include "btree/search.h"
@@ -9,8 +10,6 @@
 namespace quorate {
 namespace {
 
-// With fewer small retries on the writer, a conflict is reported only by the commit.
-constexpr int kMinEarlyLossRetryCount = 4;
 // Each statement examines all earlier reads.
 constexpr std::size_t kMaxEarlyLossReadCount = 256;
 
@@ -52,7 +51,8 @@ void Runner::prepare_opening_statement() {
 // The remaining statements of a transaction that cannot commit would only take time from the
 // retries that hold the busy pages.
 Result<void> Runner::check_for_early_loss(Transaction& transaction) {
-  if (!may_lose_early_ || services_.scheduler.get_small_retry_count() < kMinEarlyLossRetryCount)
+  if (!may_lose_early_ || std::cmp_less(services_.scheduler.get_small_retry_count(),
+                                        services_.limits.min_early_loss_retry_count))
     return {};
   auto* const rows = dynamic_cast<RowTransaction*>(&transaction);
   if (rows == nullptr || rows->get_reads().size() > kMaxEarlyLossReadCount) return {};

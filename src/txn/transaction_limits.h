@@ -23,6 +23,8 @@ struct TransactionLimits {
   std::size_t max_deferred_write_bytes = std::size_t{4} << 20U;
   // A transaction keeps about this many snapshots for its unconfirmed plain reads (W15).
   std::size_t max_unconfirmed_statement_count = 16;
+  // With this many small retries on the writer, a conflict can fail a statement before the commit.
+  std::size_t min_early_loss_retry_count = 4;
   // A transaction that polls for another's commit learns within this time that it cannot see it.
   Duration confirmation_interval = std::chrono::milliseconds(500);
 };

@@ -14,6 +14,7 @@ inline TransactionLimits draw_transaction_limits(Random& random) {
           .immediate_write_count = random.draw_size(1, 32),
           .max_deferred_write_bytes = random.draw_size(256, std::size_t{1} << 20U),
           .max_unconfirmed_statement_count = random.draw_size(1, 16),
+          .min_early_loss_retry_count = random.draw_size(1, 4),
           .confirmation_interval = random.draw_duration(1ms, 500ms)};
 }
 
