@@ -1,6 +1,6 @@
 # Turns that start at the opening statement
 
-Status: in use. Rules 9 and 12 of [Contention](../../docs/protocol.md#contention) describe it.
+Status: in use. Rules 9 and 12 of [Contention](../../docs/protocol.md#contention) describe it. [Later changes](turn-order.md) shortened the path of a loser.
 
 ## Problem
 
