@@ -28,7 +28,7 @@ The figures are from the simulator, with one seed. It charges nothing for CPU. D
 | | Application mix, closed loop, commits/s | 13,450 | 23,000; 19,800 with the first row |
 | | The same on 32 cores, single runs | 9,650 | 13,550 |
 | A contended sequence reservation takes a large range | `services`, third second: reservations that queue, per commit | 3.9% | 1.0 to 1.4% |
-| A doomed transaction fails at its next statement | TPC-C, 10 clients per warehouse: statements per commit | 44 | 35 |
+| A doomed transaction fails at its next statement (now only at a write or lock) | TPC-C, 10 clients per warehouse: statements per commit | 44 | 35 |
 | Opening statements wait for an announced version | `services` at 16,000/s, 300 clients, fifth second: `40001`; p99 ms | 2.98%; 21.4 | 2.31%; 20.7 |
 | A retry claims during its round, and tries its other pages without queueing | The same: p99 ms | 20.7 | 19.5 |
 | A commit fails on an announced vote | The same: p99 and p99.9 ms; aborted attempts per commit | 19.5; 27.0; 0.118 | 19.1; 25.2; 0.109 |
@@ -37,8 +37,6 @@ A loser also no longer waits for the commit of a rival that has won its votes, w
 
 Announcements cost 0.7 messages per commit, of about 45. Tracking a page for 5 s instead of 2 s cost 0.8.
 Asking the replicas before each statement on a hot row would need no subscription, but would add a round trip to the transactions that have no rival.
-
-REAL
 
 ## What was not kept
 

@@ -55,7 +55,10 @@ Result<void> Runner::check_for_early_loss(Transaction& transaction) {
                                         services_.limits.min_early_loss_retry_count))
     return {};
   auto* const rows = dynamic_cast<RowTransaction*>(&transaction);
-  if (rows == nullptr || rows->get_reads().size() > kMaxEarlyLossReadCount) return {};
+  // In PostgreSQL too, only a write or a lock gets kSerializationFailure below SERIALIZABLE.
+  if (rows == nullptr || rows->is_reading_statement() ||
+      rows->get_reads().size() > kMaxEarlyLossReadCount)
+    return {};
   for (const KeyRead& read : rows->get_reads()) {
     if (read.on_leaf_conflict != KeyRead::LeafConflict::kFail || read.leaves.size() != 1) continue;
     const PageRead& leaf = read.leaves.front();

@@ -52,6 +52,9 @@ class RowTransaction final : public Transaction {
   [[nodiscard]] bool has_page_checks() const {
     return !options_.is_read_committed || has_tried_to_write_;
   }
+  [[nodiscard]] bool is_reading_statement() const {
+    return statement_kind_ == StatementKind::kRead;
+  }
   // Returns whether the first statement of the snapshot is running, and has only looked up keys.
   [[nodiscard]] bool can_replace_snapshot();
   // Continues at the newest snapshot, with the writer's pending commits, if that is the same as if

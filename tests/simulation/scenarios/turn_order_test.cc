@@ -186,6 +186,11 @@ TEST_F(TurnOrderTest, StatementFailsOnAReservedPageOnlyBesideManyRetries) {
   EXPECT_EQ(send_request(first_attempt, update_row_differently), true);
   EXPECT_EQ(send_request(first_attempt, begin_statement), true);
   send_request(*retries.back(), update_row);
+  const auto begin_read = [](Client& client) -> Result<void> {
+    TRY(client.transaction->begin_statement(StatementKind::kRead));
+    return client.runner->begin_query(*client.transaction, /*fingerprint=*/3, /*may_wait=*/true);
+  };
+  EXPECT_EQ(send_request(first_attempt, begin_read), true);
   ASSERT_EQ(send_request(first_attempt, begin_statement), false);
   EXPECT_EQ(first_attempt.result->error()->code, ErrorCode::kSerializationFailure);
   first_attempt.runner->record_loss(*first_attempt.transaction);

@@ -4,6 +4,8 @@
 
 #include <array>
 
+#include "tests/simulation/sql/hot_row_program.h"
+
 namespace quorate::simulation {
 namespace {
 
@@ -313,6 +315,7 @@ Result<void> create_sql_dataset(SqlClient& client, const SqlDataset& dataset) {
     TRY(client.query(fmt::format(fmt::runtime(statement), padding, dataset.account_count,
                                  dataset.code_count, dataset.item_count)));
   }
+  TRY(create_hot_rows(client));
   TRY(create_receipt_tables(client, dataset));
   return run_write(client,
                    fmt::format("INSERT INTO parents (code) SELECT generate_series(0, {}, 2) "
@@ -333,6 +336,7 @@ SqlWorkload get_sql_workload() {
       SqlProgram{"add_violation", add_violation, 1, "23502 23503 23505 23514"},
       SqlProgram{"add_constraint", add_constraint, 1, "23503 23505 23514"},
       SqlProgram{"alter_columns", alter_columns, 0.2, "23502 23505 23514"},
+      SqlProgram{"increment_hot_rows", increment_hot_rows, 2},
       SqlProgram{"take_numbers", take_numbers, 1},
       SqlProgram{"read_receipts", read_receipts, 1},
       SqlProgram{"update_receipt", update_receipt, 1},
