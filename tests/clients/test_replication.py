@@ -236,6 +236,25 @@ def test_subscription_follows_types_identities_and_schema_changes(publisher, sub
     execute(subscriber, "DROP SUBSCRIPTION copy")
 
 
+def test_subscription_gets_only_the_filtered_rows_and_listed_columns(publisher, subscriber):
+    for dsn in publisher, subscriber:
+        execute(dsn, "CREATE TABLE orders (id int PRIMARY KEY, secret text, amount int)")
+    insertion = "INSERT INTO orders SELECT n, 'hidden', 0 FROM generate_series({}, {}) n"
+    execute(publisher, insertion.format(1, 20))
+    execute(publisher, "CREATE PUBLICATION everything FOR TABLE orders (id, amount) "
+                       "WHERE (id % 3 = 0)")
+    subscribe(subscriber, publisher)
+    wait_for_subscriber(publisher, subscriber)
+    for sql in [insertion.format(21, 40), "UPDATE orders SET amount = id",
+                # Rows enter the filter, leave it, and move within and outside it.
+                "UPDATE orders SET id = id + 100 + id % 2", "DELETE FROM orders WHERE id > 130"]:
+        execute(publisher, sql)
+    wait_for_subscriber(publisher, subscriber)
+    assert execute(subscriber, "TABLE orders ORDER BY id") == execute(
+        publisher, "SELECT id, NULL, amount FROM orders WHERE id % 3 = 0 ORDER BY id")
+    execute(subscriber, "DROP SUBSCRIPTION copy")
+
+
 def test_test_decoding_prints_what_postgresql_prints(publisher, subscriber):
     def list_changes(dsn):
         execute(dsn, TYPES_SCHEMA + "CREATE PUBLICATION everything FOR ALL TABLES")
@@ -292,13 +311,15 @@ def test_pg_dump_keeps_publications_and_replica_identities(publisher, subscriber
     query = """
         SELECT pubname::text, concat(puballtables, pubinsert, pubupdate, pubdelete, pubtruncate,
                                      obj_description(oid, 'pg_publication')) FROM pg_publication
-        UNION SELECT pubname, concat(schemaname, tablename) FROM pg_publication_tables
+        UNION SELECT pubname, concat(schemaname, tablename, attnames, rowfilter IS NULL)
+              FROM pg_publication_tables WHERE schemaname = 'public'
         UNION SELECT relname, concat(relreplident, pg_get_replica_identity_index(oid))
               FROM pg_class WHERE relname IN ('keyless', 'coded') ORDER BY 1, 2"""
     execute(publisher, TYPES_SCHEMA + """
         CREATE PUBLICATION everything FOR ALL TABLES;
         CREATE PUBLICATION part FOR TABLE coded, TABLES IN SCHEMA archive
             WITH (publish = 'insert, truncate');
+        CREATE PUBLICATION narrow FOR TABLE coded (code, region) WHERE (region > 1);
         COMMENT ON PUBLICATION part IS 'for billing'""")
     dump = subprocess.check_output(["pg_dump", publisher])
     subprocess.run(["psql", "-Xq", "--set=ON_ERROR_STOP=1", subscriber], input=dump, check=True)

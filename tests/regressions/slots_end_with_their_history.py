@@ -41,8 +41,10 @@ def reproduce_bug(options: argparse.Namespace) -> None:
     repository, dump = (options.scratch_directory / name for name in ("repository", "dump"))
     with start_cluster(options, "--writers", 1, "--writer-threads", 1) as cluster:
         connection = cluster.open_connection()
-        connection.execute("CREATE TABLE scans (label text); CREATE PUBLICATION p FOR TABLE scans;"
-                           "ALTER TABLE scans REPLICA IDENTITY FULL")
+        connection.execute("CREATE TABLE scans (label text);"
+                           "ALTER TABLE scans REPLICA IDENTITY FULL;"
+                           "CREATE PUBLICATION p FOR TABLE scans WHERE (label > '');"
+                           "CREATE PUBLICATION q FOR TABLE scans (label) WITH (publish = '')")
         connection.execute(CREATE_SLOT, ["first"])
         connection.execute("INSERT INTO scans VALUES ('a')")
         cluster.run_cli("backup", "--repository", repository)

@@ -15,12 +15,24 @@ std::string format_identity(const TableSchema& table) {
   return index == nullptr ? "NOTHING" : "USING INDEX " + quote_identifier(index->name);
 }
 
+std::string format_member(const Catalog& catalog, const TableSchema& table,
+                          const PublicationMember& member) {
+  std::string sql = "TABLE " + format_qualified_name(catalog, &table);
+  std::vector<std::string> names;
+  for (const ColumnSchema& column : table.columns) {
+    if (std::ranges::count(member.column_ids, column.id) > 0)
+      names.push_back(quote_identifier(column.name));
+  }
+  if (!names.empty()) sql += fmt::format(" ({})", fmt::join(names, ", "));
+  return member.filter_sql.empty() ? sql : fmt::format("{} WHERE ({})", sql, member.filter_sql);
+}
+
 std::string format_creation(const Catalog& catalog, const PublicationSchema& publication) {
   std::vector<std::string> members;
   if (publication.has_all_tables) members.emplace_back("ALL TABLES");
   for (const PublicationMember& member : publication.members) {
     if (const auto* table = catalog.find_object<TableSchema>(member.object_id)) {
-      members.push_back("TABLE " + format_qualified_name(catalog, table));
+      members.push_back(format_member(catalog, *table, member));
     } else if (const auto name = catalog.get_namespace_name(member.object_id); !name.empty()) {
       members.push_back("TABLES IN SCHEMA " + quote_identifier(name));
     }

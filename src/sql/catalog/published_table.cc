@@ -4,6 +4,12 @@
 
 namespace quorate {
 
+const PublicationMember* find_member(const PublicationSchema& publication, ObjectId object_id) {
+  const auto member =
+      std::ranges::find(publication.members, object_id, &PublicationMember::object_id);
+  return member == publication.members.end() ? nullptr : &*member;
+}
+
 const PublicationSchema* find_publication(const Catalog& catalog, std::string_view name) {
   for (const PublicationSchema* publication : catalog.list_objects<PublicationSchema>()) {
     if (publication->name == name) return publication;
@@ -17,26 +23,32 @@ Result<const PublicationSchema*> resolve_publication(const Catalog& catalog,
   return make_error(ErrorCode::kUndefinedObject, R"(publication "{}" does not exist)", name);
 }
 
-std::vector<const TableSchema*> list_published_tables(const Catalog& catalog,
-                                                      const PublicationSchema& publication) {
-  std::vector<const TableSchema*> tables = catalog.list_objects<TableSchema>();
-  std::erase_if(tables, [&](const TableSchema* table) {
-    return table->partitioning || !is_published_by(catalog, *table, publication);
-  });
-  return tables;
+std::optional<TablePublication> find_table_publication(const Catalog& catalog,
+                                                       const TableSchema& table,
+                                                       const PublicationSchema& publication) {
+  TablePublication result{.name = publication.name, .events = publication.events};
+  if (publication.has_all_tables ||
+      find_member(publication, catalog.get_namespace_id_of(table.id)) != nullptr) {
+    return result;
+  }
+  const PublicationMember* member = find_member(publication, table.id);
+  if (member == nullptr) return std::nullopt;
+  result.filter_sql = member->filter_sql;
+  for (std::size_t index = 0; index < table.columns.size(); ++index) {
+    if (std::ranges::count(member->column_ids, table.columns[index].id) > 0)
+      result.column_indexes.push_back(index);
+  }
+  return result;
 }
 
-bool is_published_by(const Catalog& catalog, const TableSchema& table,
-                     const PublicationSchema& publication) {
-  if (const auto* partitioned_table = catalog.find_object<TableSchema>(table.partitioned_table_id);
-      partitioned_table != nullptr && is_published_by(catalog, *partitioned_table, publication)) {
-    return true;
+std::vector<std::uint16_t> list_sent_columns(const TableSchema& table,
+                                             const TablePublication& publication) {
+  if (!publication.column_indexes.empty()) return publication.column_indexes;
+  std::vector<std::uint16_t> columns;
+  for (std::size_t index = 0; index < table.columns.size(); ++index) {
+    if (!table.columns[index].is_generated()) columns.push_back(index);
   }
-  const ObjectId namespace_id = catalog.get_namespace_id_of(table.id);
-  return publication.has_all_tables ||
-         std::ranges::any_of(publication.members, [&](const PublicationMember& member) {
-           return member.object_id == table.id || member.object_id == namespace_id;
-         });
+  return columns;
 }
 
 const IndexSchema* find_identity_index(const TableSchema& table) {

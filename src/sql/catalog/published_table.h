@@ -12,9 +12,13 @@
 
 namespace quorate {
 
+// How one publication sends the changes of a table.
 struct TablePublication {
   std::string name;
   PublishedEvents events;
+  // The indexes of the columns of a column list, ascending.
+  std::vector<std::uint16_t> column_indexes;
+  std::string filter_sql;
 };
 
 struct PublishedType {
@@ -60,6 +64,10 @@ struct Truncation {
   bool restarts_sequences = false;
 };
 
+// Returns nullptr unless publication lists that table or namespace.
+[[nodiscard]] const PublicationMember* find_member(const PublicationSchema& publication,
+                                                   ObjectId object_id);
+
 // Returns nullptr if there is no such publication.
 [[nodiscard]] const PublicationSchema* find_publication(const Catalog& catalog,
                                                         std::string_view name);
@@ -67,12 +75,13 @@ struct Truncation {
 // Fails with kUndefinedObject.
 Result<const PublicationSchema*> resolve_publication(const Catalog& catalog, std::string_view name);
 
-// Returns the tables under whose names publication sends changes.
-[[nodiscard]] std::vector<const TableSchema*> list_published_tables(
-    const Catalog& catalog, const PublicationSchema& publication);
+// Returns nullopt unless publication includes table.
+[[nodiscard]] std::optional<TablePublication> find_table_publication(
+    const Catalog& catalog, const TableSchema& table, const PublicationSchema& publication);
 
-[[nodiscard]] bool is_published_by(const Catalog& catalog, const TableSchema& table,
-                                   const PublicationSchema& publication);
+// Returns the indexes of the listed columns, or else of all that are not generated.
+[[nodiscard]] std::vector<std::uint16_t> list_sent_columns(const TableSchema& table,
+                                                           const TablePublication& publication);
 
 // Returns nullptr unless the replica identity of table is an index that exists.
 [[nodiscard]] const IndexSchema* find_identity_index(const TableSchema& table);

@@ -251,7 +251,7 @@ struct TableSchema {
   ReplicaIdentity replica_identity = ReplicaIdentity::kPrimaryKey;
   // For ReplicaIdentity::kIndex. The index may have been dropped.
   ObjectId identity_index_id = 0;
-  // CatalogEditor derives these two from the publications. The id is that of a PublishedTable, or
+  // CatalogEditor derives these three from the publications. The id is that of a PublishedTable, or
   // 0.
   PublishedEvents published_events;
   ObjectId published_table_id = 0;
@@ -261,6 +261,9 @@ struct TableSchema {
   ObjectId partitioned_table_id = 0;
   // The values of a list, or those of FROM and then those of TO. Empty for a default partition.
   std::vector<BoundValue> partition_bound;
+  // The updates and deletions that fail, because a consumer could not identify or filter their
+  // rows.
+  PublishedEvents refused_events;
 
   [[nodiscard]] const IndexSchema& get_clustered_index() const { return indexes.front(); }
   [[nodiscard]] const ColumnSchema& get_key_column(const IndexColumn& column) const {
@@ -343,6 +346,10 @@ struct PublicationMember {
   ObjectId id = 0;
   // A table or a namespace. A dropped one means nothing, because ids are never reused.
   ObjectId object_id = 0;
+  // Of a table: the ColumnSchema::id of each column that is sent, or none for all.
+  std::vector<std::uint16_t> column_ids;
+  // Of a table: an immutable condition that names no other object, or empty.
+  std::string filter_sql;
 };
 
 struct PublicationSchema {

@@ -191,6 +191,7 @@ class TableAlteration {
       std::string& sql = trigger.condition_sql;
       if (!sql.empty()) sql = TRY(rename_column_references(sql, action.old_name, action.new_name));
     }
+    TRY(rename_filtered_column(editor_, table_.id, action.old_name, action.new_name));
     return put_renamed_object(editor_, table_.id, table_);
   }
 

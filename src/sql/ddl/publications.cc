@@ -4,7 +4,9 @@
 #include "sql/catalog/catalog_codec.h"
 #include "sql/catalog/object_names.h"
 #include "sql/catalog/published_table.h"
+#include "sql/ddl/dependencies.h"
 #include "sql/ddl/role_commands.h"
+#include "sql/ddl/stored_expression.h"
 
 namespace quorate {
 namespace {
@@ -16,26 +18,92 @@ Result<void> check_unused_name(const Catalog& catalog, std::string_view name) {
   return make_error(ErrorCode::kDuplicateObject, R"(publication "{}" already exists)", name);
 }
 
-struct NamedMember {
-  ObjectId id = 0;
+// Returns the columns that the filter reads. A consumer evaluates it, possibly after any object
+// that it could name has changed.
+Result<std::vector<std::uint16_t>> analyze_filter(StatementContext& context,
+                                                  const TableSchema& table, std::string_view sql) {
+  std::vector<std::uint16_t> columns = TRY(bind_check(context, table, sql)).get_column_indexes();
+  const auto has_user_type = [&](std::uint16_t index) {
+    return context.catalog->find_type_object(table.columns[index].type.get_declared_id()) !=
+           nullptr;
+  };
+  if (TRY(is_check_immutable(context, table, sql)) &&
+      TRY(list_named_objects(*context.catalog, sql)).empty() &&
+      std::ranges::none_of(columns, has_user_type)) {
+    return columns;
+  }
+  return make_error(ErrorCode::kFeatureNotSupported,
+                    "a publication WHERE expression can use only built-in types and immutable "
+                    "built-in functions");
+}
+
+struct NamedMember : PublicationMember {
   std::string description;
+
+  [[nodiscard]] bool is_restricted() const { return !column_ids.empty() || !filter_sql.empty(); }
 };
+
+Result<NamedMember> resolve_table_member(CatalogEditor& editor,
+                                         const ast::PublishedTableName& syntax) {
+  const TableSchema& table = *TRY(editor.resolve_table(syntax.name));
+  NamedMember member{{.object_id = table.id}, fmt::format(R"(relation "{}")", table.name)};
+  for (const std::string& name : syntax.column_names) {
+    const ColumnSchema& column = table.columns[TRY(resolve_column(table, name))];
+    if (column.is_generated() || std::ranges::count(member.column_ids, column.id) > 0) {
+      return make_error(
+          column.is_generated() ? ErrorCode::kInvalidColumnReference : ErrorCode::kDuplicateObject,
+          R"(column "{}" of a publication column list is generated or repeated)", name);
+    }
+    member.column_ids.push_back(column.id);
+  }
+  std::ranges::sort(member.column_ids);
+  if (syntax.filter) {
+    member.filter_sql = TRY(format_check(editor.get_context(), table, *syntax.filter));
+    TRY(analyze_filter(editor.get_context(), table, member.filter_sql));
+  }
+  return member;
+}
 
 Result<std::vector<NamedMember>> resolve_members(CatalogEditor& editor,
                                                  const ast::DefinePublication& statement) {
   std::vector<NamedMember> members;
-  const auto add_member = [&](ObjectId id, std::string_view kind, std::string_view name) {
-    if (std::ranges::count(members, id, &NamedMember::id) == 0)
-      members.push_back({id, fmt::format(R"({} "{}")", kind, name)});
+  const auto add_member = [&](NamedMember member) -> Result<void> {
+    const auto equal = std::ranges::find(members, member.object_id, &NamedMember::object_id);
+    if (equal == members.end()) {
+      members.push_back(std::move(member));
+    } else if (equal->is_restricted() || member.is_restricted()) {
+      return make_error(ErrorCode::kDuplicateObject,
+                        "conflicting or redundant WHERE clauses or column lists for {}",
+                        member.description);
+    }
+    return {};
   };
-  for (const ast::QualifiedName& name : statement.tables) {
-    add_member(TRY(editor.resolve_table(name))->id, "relation", name.name);
+  for (const ast::PublishedTableName& table : statement.tables) {
+    TRY(add_member(TRY(resolve_table_member(editor, table))));
   }
   for (const std::string& name : statement.namespace_names) {
     const ObjectId id = TRY(editor.resolve_user_namespace(name));
-    add_member(id, "schema", editor.get_catalog().get_namespace_name(id));
+    TRY(add_member({{.object_id = id},
+                    fmt::format(R"(schema "{}")", editor.get_catalog().get_namespace_name(id))}));
   }
   return members;
+}
+
+// A namespace would publish the columns that a list omits.
+Result<void> check_column_lists(const Catalog& catalog, const PublicationSchema& publication) {
+  const auto is_namespace = [&](const PublicationMember& member) {
+    return !catalog.get_namespace_name(member.object_id).empty();
+  };
+  const auto has_list = [&](const PublicationMember& member) {
+    return !member.column_ids.empty() && catalog.find_any_object(member.object_id) != nullptr;
+  };
+  if (std::ranges::none_of(publication.members, is_namespace) ||
+      std::ranges::none_of(publication.members, has_list)) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidParameterValue,
+                    R"(publication "{}" cannot have both a schema and a column list)",
+                    publication.name);
 }
 
 Result<void> change_members(CatalogEditor& editor, const ast::DefinePublication& statement,
@@ -47,14 +115,16 @@ Result<void> change_members(CatalogEditor& editor, const ast::DefinePublication&
   }
   const MemberChange change = statement.member_change;
   if (change == MemberChange::kSet) publication.members.clear();
-  for (const auto& [id, description] : members) {
-    const auto member = std::ranges::find(publication.members, id, &PublicationMember::object_id);
+  for (const NamedMember& named : members) {
+    const std::string& description = named.description;
+    const auto member =
+        std::ranges::find(publication.members, named.object_id, &PublicationMember::object_id);
     if (member == publication.members.end()) {
       if (change == MemberChange::kDrop) {
         return make_error(ErrorCode::kUndefinedObject, R"({} is not part of publication "{}")",
                           description, publication.name);
       }
-      publication.members.push_back({editor.allocate_id(), id});
+      publication.members.emplace_back(named).id = editor.allocate_id();
     } else if (change == MemberChange::kDrop) {
       publication.members.erase(member);
     } else {
@@ -62,7 +132,41 @@ Result<void> change_members(CatalogEditor& editor, const ast::DefinePublication&
                         description, publication.name);
     }
   }
-  return {};
+  return check_column_lists(editor.get_catalog(), publication);
+}
+
+// Fails if table has lost or changed a column that publication names.
+Result<void> check_member_columns(StatementContext& context, const TableSchema& table,
+                                  const PublicationSchema& publication) {
+  const PublicationMember* member = find_member(publication, table.id);
+  const auto has_column = [&](std::uint16_t id) {
+    return std::ranges::count(table.columns, id, &ColumnSchema::id) > 0;
+  };
+  if (member == nullptr ||
+      (std::ranges::all_of(member->column_ids, has_column) &&
+       (member->filter_sql.empty() || analyze_filter(context, table, member->filter_sql)))) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kDependentObjectsStillExist,
+      R"(the column list or WHERE clause of publication "{}" needs a column of table "{}")",
+      publication.name, table.name);
+}
+
+// Returns whether a consumer can identify and filter the old row of an update or deletion.
+bool can_send_old_rows(StatementContext& context, const TableSchema& table,
+                       const TablePublication& publication) {
+  std::vector<std::uint16_t> identity = list_identity_columns(table);
+  std::ranges::sort(identity);
+  const bool is_full = table.replica_identity == ReplicaIdentity::kFull;
+  if (identity.empty() && !is_full) return false;
+  if (!publication.column_indexes.empty() &&
+      (is_full || !std::ranges::includes(publication.column_indexes, identity))) {
+    return false;
+  }
+  if (publication.filter_sql.empty()) return true;
+  const auto filter_columns = analyze_filter(context, table, publication.filter_sql);
+  return filter_columns && std::ranges::includes(identity, *filter_columns);
 }
 
 Result<void> check_identity_index(const TableSchema& table, const IndexSchema& index) {
@@ -180,17 +284,15 @@ Result<bool> update_published_table(CatalogEditor& editor, TableSchema& table) {
   }
   const Catalog& catalog = editor.get_catalog();
   std::vector<TablePublication> publications;
-  table.published_events = {};
-  for (const PublicationSchema* publication : catalog.list_objects<PublicationSchema>()) {
-    if (!is_published_by(catalog, table, *publication)) continue;
-    if (table.partitioning && publication->uses_partition_root) {
-      return make_error(ErrorCode::kFeatureNotSupported,
-                        R"(publish_via_partition_root is not supported for partitioned table "{}")",
-                        table.name);
-    }
-    if (table.partitioning) continue;
-    publications.push_back({publication->name, publication->events});
+  table.published_events = table.refused_events = {};
+  for (const PublicationSchema* schema : catalog.list_objects<PublicationSchema>()) {
+    TRY(check_member_columns(editor.get_context(), table, *schema));
+    std::optional<TablePublication> publication = find_table_publication(catalog, table, *schema);
+    if (!publication) continue;
     table.published_events.bits |= publication->events.bits;
+    if (!can_send_old_rows(editor.get_context(), table, *publication))
+      table.refused_events.bits |= publication->events.bits;
+    publications.push_back(std::move(*publication));
   }
   if (publications.empty()) return std::exchange(table.published_table_id, 0) != 0;
 
@@ -216,6 +318,19 @@ Result<void> update_published_tables(CatalogEditor& editor) {
     if (!has_publication && old_table->published_table_id == 0) continue;
     TableSchema table = *old_table;
     if (TRY(update_published_table(editor, table))) TRY(editor.put_object(std::move(table)));
+  }
+  return {};
+}
+
+Result<void> rename_filtered_column(CatalogEditor& editor, ObjectId table_id,
+                                    std::string_view old_name, std::string_view new_name) {
+  for (const PublicationSchema* stored : editor.get_catalog().list_objects<PublicationSchema>()) {
+    const PublicationMember* member = find_member(*stored, table_id);
+    if (member == nullptr || member->filter_sql.empty()) continue;
+    PublicationSchema publication = *stored;
+    publication.members[member - stored->members.data()].filter_sql =
+        TRY(rename_column_references(member->filter_sql, old_name, new_name));
+    TRY(editor.put_object(std::move(publication)));
   }
   return {};
 }

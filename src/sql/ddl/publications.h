@@ -12,12 +12,16 @@ Result<void> drop_publications(CatalogEditor& editor, const ast::DropPublication
 Result<void> set_replica_identity(CatalogEditor& editor, TableSchema table,
                                   const ast::SetReplicaIdentity& action);
 
-// Sets published_events and published_table_id of table, which is about to be stored, and stores a
-// new PublishedTable if the last one is outdated. Returns whether it has changed them.
+// Sets the fields of table, which is about to be stored, that follow from the publications, and
+// stores a new PublishedTable if the last one is outdated. Returns whether it has changed them.
 Result<bool> update_published_table(CatalogEditor& editor, TableSchema& table);
 
 // Applies update_published_table to every table.
 Result<void> update_published_tables(CatalogEditor& editor);
+
+// Call before the table with the renamed column is stored.
+Result<void> rename_filtered_column(CatalogEditor& editor, ObjectId table_id,
+                                    std::string_view old_name, std::string_view new_name);
 
 // Adds the truncation of those of tables that are published to the changes of the transaction.
 Result<void> record_truncation(StatementContext& context,

@@ -49,9 +49,13 @@ Result<void> convert_members(const List* objects, ast::DefinePublication& result
       continue;
     }
     const PublicationTable& table = *object->pubtable;
-    TRY(reject_unsupported({{table.whereClause != nullptr, "a row filter in a publication"},
-                            {table.columns != nullptr, "a column list in a publication"}}));
-    result.tables.push_back(TRY(convert_table_name(*table.relation)));
+    if (result.member_change == MemberChange::kDrop &&
+        (table.whereClause != nullptr || table.columns != nullptr)) {
+      return make_syntax_error("ALTER PUBLICATION ... DROP takes no column list or WHERE clause");
+    }
+    result.tables.push_back({TRY(convert_table_name(*table.relation)),
+                             convert_strings(table.columns),
+                             TRY(convert_optional_expression(table.whereClause))});
   }
   return {};
 }

@@ -403,6 +403,12 @@ struct DropExtensions {
   bool cascades = false;
 };
 
+struct PublishedTableName {
+  QualifiedName name;
+  std::vector<std::string> column_names;
+  std::optional<Expression> filter;
+};
+
 // CREATE, ALTER and COMMENT ON PUBLICATION.
 struct DefinePublication {
   enum class MemberChange : std::uint8_t { kAdd, kSet, kDrop };
@@ -411,7 +417,7 @@ struct DefinePublication {
   bool is_new = false;
   bool has_all_tables = false;
   MemberChange member_change = MemberChange::kAdd;
-  std::vector<QualifiedName> tables;
+  std::vector<PublishedTableName> tables;
   // An empty one is CURRENT_SCHEMA.
   std::vector<std::string> namespace_names;
   std::optional<PublishedEvents> events;

@@ -68,8 +68,8 @@ Result<void> ChangeDecoder::decode_change(Transaction& snapshot, std::string_vie
   if (change.event == TriggerEvent::kTruncate)
     return decode_truncation(snapshot, TRY(decode<Truncation>(decoder.get_remainder())));
   const CachedTable& table = *TRY(load_table(snapshot, change.published_table_id));
-  return plugin_->includes_change(table.version, change.event) ? decode_row_change(table, change)
-                                                               : Result<void>();
+  if (!TRY(plugin_->includes_event(table.version, change.event))) return {};
+  return decode_row_change(table, change);
 }
 
 Result<void> ChangeDecoder::decode_row_change(const CachedTable& table, const TableChange& change) {
@@ -90,15 +90,17 @@ Result<void> ChangeDecoder::decode_row_change(const CachedTable& table, const Ta
       std::ranges::all_of(table.version.identity_columns, is_unchanged)) {
     old_row_.clear();
   }
+  RowChange row_change{change.event, old_row_, new_row_};
+  if (!TRY(plugin_->filter_change(table.version, row_change))) return {};
   TRY(begin_output());
-  return plugin_->write_row_change(table.version, {change.event, old_row_, new_row_});
+  return plugin_->write_row_change(table.version, row_change);
 }
 
 Result<void> ChangeDecoder::decode_truncation(Transaction& snapshot, const Truncation& truncation) {
   std::vector<const TableVersion*> tables;
   for (const ObjectId id : truncation.published_table_ids) {
     const TableVersion& table = TRY(load_table(snapshot, id))->version;
-    if (plugin_->includes_change(table, TriggerEvent::kTruncate)) tables.push_back(&table);
+    if (TRY(plugin_->includes_event(table, TriggerEvent::kTruncate))) tables.push_back(&table);
   }
   if (tables.empty()) return {};
   TRY(begin_output());

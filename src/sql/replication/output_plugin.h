@@ -43,8 +43,13 @@ class OutputPlugin {
 
   [[nodiscard]] virtual bool has_binary_output() const = 0;
   // A transaction without an included change is not shown.
-  [[nodiscard]] virtual bool includes_change(const TableVersion& table,
-                                             TriggerEvent event) const = 0;
+  virtual Result<bool> includes_event(const TableVersion& /*table*/, TriggerEvent /*event*/) {
+    return true;
+  }
+  // Returns false if the change is not shown. Can turn an update into an insertion or a deletion.
+  virtual Result<bool> filter_change(const TableVersion& /*table*/, RowChange& /*change*/) {
+    return true;
+  }
 
   virtual Result<void> write_begin(const FeedRecord& record) = 0;
   virtual Result<void> write_row_change(const TableVersion& table, const RowChange& change) = 0;

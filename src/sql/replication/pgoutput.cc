@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "sql/catalog/object_names.h"
+#include "sql/ddl/stored_expression.h"
 #include "sql/replication/output_plugin.h"
 #include "types/bytes.h"
 #include "types/wire_format.h"
@@ -16,114 +17,186 @@ struct PgoutputOptions {
   bool is_binary = false;
 };
 
-// The protocol has none of a generated column.
-std::uint16_t count_sent_columns(const TableSchema& table) {
-  return table.columns.size() - std::ranges::count_if(table.columns, &ColumnSchema::is_generated);
+// How the publications of a consumer send one version of a table.
+struct TableSelection {
+  PublishedEvents events;
+  // The events that some publication sends without a filter.
+  PublishedEvents unfiltered_events;
+  std::vector<std::pair<PublishedEvents, RowExpression>> filters;
+  std::vector<std::uint16_t> column_indexes;
+  // The Type messages of its columns, and then its Relation message.
+  std::vector<std::string> description;
+};
+
+std::string make_message(char type, auto... integers) {
+  std::string message(1, type);
+  (append_big_endian(integers, message), ...);
+  return message;
+}
+
+void append_name(std::string_view name, std::string& message) {
+  message.append(name).push_back('\0');
+}
+
+std::vector<std::string> describe_relation(const TableVersion& version,
+                                           std::span<const std::uint16_t> column_indexes) {
+  const TableSchema& table = version.table;
+  std::vector<std::string> messages;
+  std::string relation = make_message('R', table.id);
+  append_name(version.namespace_name, relation);
+  append_name(table.name, relation);
+  relation += get_identity_code(table.replica_identity);
+  append_big_endian(static_cast<std::uint16_t>(column_indexes.size()), relation);
+  for (const std::uint16_t index : column_indexes) {
+    const Type type = table.columns[index].type;
+    relation += std::ranges::count(version.identity_columns, index) > 0 ? '\1' : '\0';
+    append_name(table.columns[index].name, relation);
+    append_big_endian(get_oid(type.get_declared_id()), relation);
+    append_big_endian(type.is_domain() ? kNoTypmod : type.typmod, relation);
+    if (version.types[index].name.empty()) continue;
+    messages.push_back(make_message('Y', get_oid(type.get_declared_id())));
+    append_name(version.types[index].namespace_name, messages.back());
+    append_name(version.types[index].name, messages.back());
+  }
+  messages.push_back(std::move(relation));
+  return messages;
+}
+
+Result<TableSelection> select_table(StatementContext& context, const TableVersion& version,
+                                    std::span<const std::string> publication_names) {
+  const TableSchema& table = version.table;
+  TableSelection selection;
+  std::optional<std::vector<std::uint16_t>> columns;
+  for (const TablePublication& publication : version.publications) {
+    if (std::ranges::count(publication_names, publication.name) == 0) continue;
+    std::vector<std::uint16_t> listed = list_sent_columns(table, publication);
+    if (columns && columns != listed) {
+      return make_error(
+          ErrorCode::kFeatureNotSupported,
+          R"(cannot use different column lists for table "{}" in different publications)",
+          table.name);
+    }
+    columns = std::move(listed);
+    selection.events.bits |= publication.events.bits;
+    if (publication.filter_sql.empty()) {
+      selection.unfiltered_events.bits |= publication.events.bits;
+    } else {
+      selection.filters.emplace_back(publication.events,
+                                     TRY(bind_check(context, table, publication.filter_sql)));
+    }
+  }
+  if (!columns) return selection;
+  selection.column_indexes = std::move(*columns);
+  selection.description = describe_relation(version, selection.column_indexes);
+  return selection;
 }
 
 class Pgoutput final : public OutputPlugin {
  public:
-  Pgoutput(const EvaluationContext& context, PgoutputOptions options)
+  Pgoutput(StatementContext& context, PgoutputOptions options)
       : context_(context), options_(std::move(options)) {}
 
   [[nodiscard]] bool has_binary_output() const override { return true; }
 
-  [[nodiscard]] bool includes_change(const TableVersion& table, TriggerEvent event) const override {
-    return std::ranges::any_of(table.publications, [&](const TablePublication& publication) {
-      return publication.events.has_event(event) &&
-             std::ranges::count(options_.publication_names, publication.name) > 0;
-    });
+  Result<bool> includes_event(const TableVersion& table, TriggerEvent event) override {
+    return TRY(load_selection(table))->events.has_event(event);
+  }
+
+  Result<bool> filter_change(const TableVersion& table, RowChange& change) override {
+    const TableSelection& selection = *TRY(load_selection(table));
+    if (selection.unfiltered_events.has_event(change.event)) return true;
+    const auto matches_row = [&](std::span<const Value> row) -> Result<bool> {
+      for (const auto& [events, filter] : selection.filters) {
+        if (!events.has_event(change.event)) continue;
+        const Value value = TRY(filter.evaluate(context_, row));
+        if (!value.is_null() && value.get_bool()) return true;
+      }
+      return false;
+    };
+    // A filter of updates reads only the identity, which is unchanged if the old row is absent.
+    if (change.old_row.empty()) return matches_row(change.new_row);
+    const bool has_old_row = TRY(matches_row(change.old_row));
+    if (change.new_row.empty()) return has_old_row;
+    const bool has_new_row = TRY(matches_row(change.new_row));
+    if (!has_old_row) change = {.event = TriggerEvent::kInsert, .new_row = change.new_row};
+    if (!has_new_row) change = {.event = TriggerEvent::kDelete, .old_row = change.old_row};
+    return has_old_row || has_new_row;
   }
 
   Result<void> write_begin(const FeedRecord& record) override {
-    begin_message('B', record.get_commit_lsn(), record.header.commit_time,
-                  get_feed_transaction_id(record));
-    return send_message(message_);
+    return send_message(make_message('B', record.get_commit_lsn(), record.header.commit_time,
+                                     get_feed_transaction_id(record)));
   }
 
   Result<void> write_row_change(const TableVersion& table, const RowChange& change) override {
-    TRY(write_relation(table));
-    begin_message(get_event_name(change.event).front(), table.table.id);
+    const TableSelection& selection = *TRY(load_selection(table));
+    message_.assign(1, get_event_name(change.event).front());
+    append_big_endian(TRY(write_relation(table, selection)), message_);
     if (!change.old_row.empty()) {
       message_ += table.table.replica_identity == ReplicaIdentity::kFull ? 'O' : 'K';
-      TRY(append_tuple(table.table, change.old_row));
+      TRY(append_tuple(table.table, selection, change.old_row));
     }
     if (change.event != TriggerEvent::kDelete) {
       message_ += 'N';
-      TRY(append_tuple(table.table, change.new_row));
+      TRY(append_tuple(table.table, selection, change.new_row));
     }
     return send_message(message_);
   }
 
   Result<void> write_truncation(std::span<const TableVersion* const> tables,
                                 const Truncation& truncation) override {
+    std::string message =
+        make_message('T', static_cast<std::uint32_t>(tables.size()),
+                     static_cast<std::uint8_t>((truncation.cascades ? 1 : 0) +
+                                               (truncation.restarts_sequences ? 2 : 0)));
     for (const TableVersion* table : tables) {
-      TRY(write_relation(*table));
+      append_big_endian(TRY(write_relation(*table, *TRY(load_selection(*table)))), message);
     }
-    begin_message('T', static_cast<std::uint32_t>(tables.size()),
-                  static_cast<std::uint8_t>((truncation.cascades ? 1 : 0) +
-                                            (truncation.restarts_sequences ? 2 : 0)));
-    for (const TableVersion* table : tables) {
-      append_big_endian(table->table.id, message_);
-    }
-    return send_message(message_);
+    return send_message(message);
   }
 
   Result<void> write_commit(const FeedRecord& record) override {
-    begin_message('C', std::uint8_t{0}, record.get_commit_lsn(), record.end_lsn,
-                  record.header.commit_time);
-    return send_message(message_);
+    return send_message(make_message('C', std::uint8_t{0}, record.get_commit_lsn(), record.end_lsn,
+                                     record.header.commit_time));
   }
 
  private:
-  void begin_message(char type, auto... integers) {
-    message_.assign(1, type);
-    (append_big_endian(integers, message_), ...);
+  // The result is valid until the next call.
+  Result<const TableSelection*> load_selection(const TableVersion& table) {
+    auto& [version_id, selection] = selections_[table.table.id];
+    if (version_id != table.id) {
+      selection = TRY(select_table(context_, table, options_.publication_names));
+      version_id = table.id;
+    }
+    return &selection;
   }
 
-  void append_name(std::string_view name) { message_.append(name).push_back('\0'); }
-
-  // Describes the table, unless the last description of it was of this version.
-  Result<void> write_relation(const TableVersion& version) {
-    const TableSchema& table = version.table;
-    if (std::exchange(sent_version_ids_[table.id], version.id) == version.id) return {};
-    for (std::size_t index = 0; index < table.columns.size(); ++index) {
-      if (version.types[index].name.empty() || table.columns[index].is_generated()) continue;
-      begin_message('Y', get_oid(table.columns[index].type.get_declared_id()));
-      append_name(version.types[index].namespace_name);
-      append_name(version.types[index].name);
-      TRY(send_message(message_));
+  // Describes the table, unless the consumer has that description. Returns its id in messages.
+  Result<ObjectId> write_relation(const TableVersion& table, const TableSelection& selection) {
+    const ObjectId id = table.table.id;
+    std::vector<std::string>& sent_description = sent_descriptions_[id];
+    if (sent_description == selection.description) return id;
+    sent_description = selection.description;
+    for (const std::string& message : selection.description) {
+      TRY(send_message(message));
     }
-    begin_message('R', table.id);
-    append_name(version.namespace_name);
-    append_name(table.name);
-    message_ += get_identity_code(table.replica_identity);
-    append_big_endian(count_sent_columns(table), message_);
-    for (std::size_t index = 0; index < table.columns.size(); ++index) {
-      const ColumnSchema& column = table.columns[index];
-      if (column.is_generated()) continue;
-      message_ += std::ranges::count(version.identity_columns, index) > 0 ? '\1' : '\0';
-      append_name(column.name);
-      append_big_endian(get_oid(column.type.get_declared_id()), message_);
-      append_big_endian(column.type.is_domain() ? kNoTypmod : column.type.typmod, message_);
-    }
-    return send_message(message_);
+    return id;
   }
 
-  Result<void> append_tuple(const TableSchema& table, std::span<const Value> row) {
-    append_big_endian(count_sent_columns(table), message_);
-    for (std::size_t index = 0; index < row.size(); ++index) {
-      const ColumnSchema& column = table.columns[index];
-      if (column.is_generated()) continue;
+  Result<void> append_tuple(const TableSchema& table, const TableSelection& selection,
+                            std::span<const Value> row) {
+    append_big_endian(static_cast<std::uint16_t>(selection.column_indexes.size()), message_);
+    for (const std::uint16_t index : selection.column_indexes) {
       if (row[index].is_null()) {
         message_ += 'n';
         continue;
       }
+      const TypeId type = table.columns[index].type.id;
       value_.clear();
       if (options_.is_binary) {
-        append_binary(column.type.id, row[index], value_);
+        append_binary(type, row[index], value_);
       } else {
-        TRY(append_text(column.type.id, row[index], context_, value_));
+        TRY(append_text(type, row[index], context_.evaluation, value_));
       }
       message_ += options_.is_binary ? 'b' : 't';
       append_big_endian(static_cast<std::uint32_t>(value_.size()), message_);
@@ -132,10 +205,11 @@ class Pgoutput final : public OutputPlugin {
     return {};
   }
 
-  const EvaluationContext& context_;
+  StatementContext& context_;
   PgoutputOptions options_;
-  // By the id of each table.
-  absl::flat_hash_map<ObjectId, ObjectId> sent_version_ids_;
+  // By table id: the id of its last version, and the selection for that.
+  absl::flat_hash_map<ObjectId, std::pair<ObjectId, TableSelection>> selections_;
+  absl::flat_hash_map<ObjectId, std::vector<std::string>> sent_descriptions_;
   std::string message_;
   std::string value_;
 };
@@ -177,7 +251,7 @@ Result<std::unique_ptr<OutputPlugin>> create_pgoutput(SessionContext& context,
   for (const std::string& name : parsed.publication_names) {
     TRY(resolve_publication(*context.catalog, name));
   }
-  return std::make_unique<Pgoutput>(context.evaluation, std::move(parsed));
+  return std::make_unique<Pgoutput>(context, std::move(parsed));
 }
 
 }  // namespace quorate

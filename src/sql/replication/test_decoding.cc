@@ -26,10 +26,6 @@ class TestDecoding final : public OutputPlugin {
       : context_(context), options_(options) {}
 
   [[nodiscard]] bool has_binary_output() const override { return false; }
-  [[nodiscard]] bool includes_change(const TableVersion& /*table*/,
-                                     TriggerEvent /*event*/) const override {
-    return true;
-  }
 
   Result<void> write_begin(const FeedRecord& record) override {
     return send_message("BEGIN" + format_id(record));

@@ -46,25 +46,46 @@ std::vector<MemberEntry> list_members(const StatementContext& context) {
   return entries;
 }
 
-struct PublishedEntry {
-  const PublicationSchema* publication = nullptr;
+// Returns nullopt without a column list.
+std::optional<std::vector<int>> list_attribute_numbers(std::span<const std::uint16_t> column_ids) {
+  std::vector<int> numbers;
+  for (const std::uint16_t id : column_ids) {
+    numbers.push_back(id + 1);
+  }
+  return make_optional_if(!numbers.empty(), numbers);
+}
+
+std::optional<std::string_view> find_filter(const auto& item) {
+  return make_optional_if(!item.filter_sql.empty(), std::string_view(item.filter_sql));
+}
+
+struct PublishedEntry : TablePublication {
   const TableSchema* table = nullptr;
 };
+
+std::vector<PublishedEntry> list_entries_of(const Catalog& catalog,
+                                            const PublicationSchema& publication) {
+  std::vector<PublishedEntry> entries;
+  for (const TableSchema* table : catalog.list_objects<TableSchema>()) {
+    if (std::optional<TablePublication> entry =
+            find_table_publication(catalog, *table, publication))
+      entries.push_back({std::move(*entry), table});
+  }
+  return entries;
+}
 
 std::vector<PublishedEntry> list_published_entries(const StatementContext& context) {
   std::vector<PublishedEntry> entries;
   for (const PublicationSchema* publication : list_schemas<PublicationSchema>(context)) {
-    for (const TableSchema* table : list_published_tables(*context.catalog, *publication)) {
-      entries.push_back({publication, table});
-    }
+    std::ranges::move(list_entries_of(*context.catalog, *publication), std::back_inserter(entries));
   }
   return entries;
 }
 
 std::vector<std::string> list_column_names(const PublishedEntry& entry) {
   std::vector<std::string> names;
-  for (const ColumnSchema& column : entry.table->columns) {
-    if (!column.is_generated()) names.push_back(column.name);
+  for (const std::uint16_t index : list_sent_columns(*entry.table, entry)) {
+    names.push_back(entry.table->columns[index].name);
   }
   return names;
 }
@@ -73,8 +94,13 @@ Result<void> generate_publication_tables(StatementContext& context, Arguments ar
                                          const RowAppender& append_row) {
   const PublicationSchema* publication =
       TRY(resolve_publication(*context.catalog, arguments[0].get_string()));
-  for (const TableSchema* table : list_published_tables(*context.catalog, *publication)) {
-    TRY(append_row({make_value(table->id), {}, {}}));
+  for (const PublishedEntry& entry : list_entries_of(*context.catalog, *publication)) {
+    std::vector<std::uint16_t> column_ids;
+    for (const std::uint16_t index : entry.column_indexes) {
+      column_ids.push_back(entry.table->columns[index].id);
+    }
+    TRY(append_row({make_value(entry.table->id), make_value(list_attribute_numbers(column_ids)),
+                    make_value(find_filter(entry))}));
   }
   return {};
 }
@@ -98,16 +124,17 @@ void add_publication_tables(SystemObjects& objects) {
                                  {{"oid", kOid, &MemberEntry::id},
                                   {"prpubid", kOid, &MemberEntry::publication_id},
                                   {"prrelid", kOid, &MemberEntry::object_id},
-                                  {"prqual", kText, std::nullopt},
-                                  {"prattrs", kInt2Vector, std::nullopt}});
+                                  {"prqual", kText, find_filter<MemberEntry>},
+                                  {"prattrs", kInt2Vector, [](const MemberEntry& member) {
+                                     return list_attribute_numbers(member.column_ids);
+                                   }}});
   using Item = PublishedEntry;
-  add_virtual_table<Item>(
-      objects, {12262, "pg_publication_tables"}, list_published_entries,
-      {{"pubname", kName, [](const Item& item) { return item.publication->name; }},
-       {"schemaname", kName, kNamespaceOfTable},
-       {"tablename", kName, [](const Item& item) { return item.table->name; }},
-       {"attnames", *find_array_type(kName), list_column_names},
-       {"rowfilter", kText, std::nullopt}});
+  add_virtual_table<Item>(objects, {12262, "pg_publication_tables"}, list_published_entries,
+                          {{"pubname", kName, &Item::name},
+                           {"schemaname", kName, kNamespaceOfTable},
+                           {"tablename", kName, [](const Item& item) { return item.table->name; }},
+                           {"attnames", *find_array_type(kName), list_column_names},
+                           {"rowfilter", kText, find_filter<Item>}});
   add_set_function(objects, {.name = "pg_get_publication_tables", .argument_types = {{kText}}},
                    {{"relid", {kOid}}, {"attrs", {kInt2Vector}}, {"qual", {kText}}},
                    generate_publication_tables);

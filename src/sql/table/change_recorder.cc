@@ -30,6 +30,13 @@ Result<void> expand_fields(StatementContext& context, const TableSchema& table,
 
 Failure make_identity_error(const TableSchema& table, TriggerEvent event) {
   const bool is_update = event == TriggerEvent::kUpdate;
+  if (table.replica_identity == ReplicaIdentity::kFull || find_identity_index(table) != nullptr) {
+    return make_error(
+        ErrorCode::kInvalidColumnReference,
+        R"(cannot {} table "{}" because the column list of a publication omits part of )"
+        "its replica identity, or a WHERE clause reads another column",
+        is_update ? "update" : "delete from", table.name);
+  }
   Failure failure = make_error(
       ErrorCode::kObjectNotInPrerequisiteState,
       R"(cannot {} table "{}" because it does not have a replica identity and publishes {})",
@@ -43,7 +50,6 @@ Failure make_identity_error(const TableSchema& table, TriggerEvent event) {
 ChangeRecorder::ChangeRecorder(const TableSchema& table) : table_(&table) {
   const std::vector<std::uint16_t> columns = list_identity_columns(table);
   const bool is_full = table.replica_identity == ReplicaIdentity::kFull;
-  has_identity_ = is_full || !columns.empty();
   needs_old_fields_ = is_full || std::ranges::any_of(columns, [&](std::uint16_t column_index) {
                         return !is_stored_in_key(table, column_index);
                       });
@@ -62,7 +68,8 @@ Result<void> ChangeRecorder::record_change(StatementContext& context, std::strin
     change.event = new_row.key.empty() ? TriggerEvent::kDelete : TriggerEvent::kUpdate;
   if (!table_->published_events.has_event(change.event)) return {};
   if (!old_key.empty()) {
-    if (!has_identity_) return make_identity_error(*table_, change.event);
+    if (table_->refused_events.has_event(change.event))
+      return make_identity_error(*table_, change.event);
     if (needs_old_fields_ || old_key != new_row.key) change.old_row = {old_key, old_fields_};
   }
   if (!new_row.key.empty()) {

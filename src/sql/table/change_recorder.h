@@ -21,7 +21,6 @@ class ChangeRecorder {
 
  private:
   const TableSchema* table_;
-  bool has_identity_ = false;
   // The key of a row does not have all identity columns.
   bool needs_old_fields_ = false;
   std::string old_fields_;

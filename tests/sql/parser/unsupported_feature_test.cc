@@ -13,7 +13,7 @@ TEST(UnsupportedFeatureTest, ErrorNamesTheFeature) {
       {"SELECT provariadic FROM pg_proc", "provariadic"},
       {"SELECT (SELECT c.relfilenode) FROM pg_class c", "relfilenode"},
       {"ALTER TABLE t ENABLE ROW LEVEL SECURITY", "ROW LEVEL SECURITY"},
-      {"CREATE PUBLICATION p FOR TABLE t WHERE (true)", "row filter"},
+      {"ALTER TABLE t SET LOGGED", "SET LOGGED"},
       {"CREATE TABLE t (id int) PARTITION BY HASH (id)", "hash partitioning"},
       {"CREATE EVENT TRIGGER g ON sql_drop EXECUTE FUNCTION f()", "CREATE EVENT TRIGGER is"},
       {"REFRESH MATERIALIZED VIEW v", "REFRESH MATERIALIZED VIEW is"},

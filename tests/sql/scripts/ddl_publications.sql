@@ -66,6 +66,38 @@ SELECT count(*) FROM pg_publication_rel;
 SELECT count(*) FROM pg_publication_namespace;
 DROP PUBLICATION IF EXISTS everything, missing, part, schemas;
 
+-- Row filters and column lists.
+CREATE TYPE mood AS ENUM ('calm');
+CREATE TABLE orders (id int PRIMARY KEY, region int, note text, feeling mood);
+INSERT INTO orders VALUES (1, 1);
+CREATE PUBLICATION narrow FOR TABLE orders (region, id) WHERE (id > 5);
+ALTER TABLE orders RENAME id TO number;
+SELECT attnames, rowfilter LIKE '%number%' FROM pg_publication_tables;
+SELECT prattrs, prattrs[0] FROM pg_publication_rel;
+SELECT attrs FROM pg_get_publication_tables('narrow');
+UPDATE orders SET region = 2;
+ALTER PUBLICATION narrow SET TABLE orders WHERE (region = 1);
+
+-- errors
+UPDATE orders SET region = 3;
+ALTER TABLE orders DROP region;
+ALTER PUBLICATION narrow DROP TABLE orders WHERE (true);
+CREATE PUBLICATION other FOR TABLE orders (missing);
+CREATE PUBLICATION other FOR TABLE orders (note, note);
+CREATE PUBLICATION other FOR TABLE orders (note), orders;
+CREATE PUBLICATION other FOR TABLE orders (note), TABLES IN SCHEMA public;
+CREATE PUBLICATION other FOR TABLE orders WHERE (random() > 0.5);
+CREATE PUBLICATION other FOR TABLE orders WHERE (feeling IS NULL);
+CREATE PUBLICATION other FOR TABLE orders WHERE (missing);
+CREATE PUBLICATION other FOR TABLE orders WHERE (region);
+
+ALTER PUBLICATION narrow SET TABLE orders (note);
+-- errors
+DELETE FROM orders;
+ALTER TABLE orders DROP note;
+
+DROP PUBLICATION narrow;
+
 -- pg_lsn.
 CREATE TABLE positions (lsn pg_lsn PRIMARY KEY, others pg_lsn[]);
 INSERT INTO positions VALUES ('0/0', '{1/a}'), ('FFFFFFFF/FFFFFFFF', NULL), ('80000000/0', NULL),
