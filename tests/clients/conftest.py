@@ -1,6 +1,7 @@
 """Runs stock PostgreSQL clients against a local cluster.
 
 QUORATE_BUILD_DIRECTORY names the directory of the quorate binary (default: build/release).
+QUORATE_WRITER_COUNT is the number of writers (default: 2).
 """
 
 import json
@@ -20,6 +21,7 @@ SOURCE_DIRECTORY = Path(__file__).parents[2]
 BUILD_DIRECTORY = Path(
     os.environ.get("QUORATE_BUILD_DIRECTORY", SOURCE_DIRECTORY / "build/release"))
 CLUSTER_PORT_COUNT = 100
+WRITER_COUNT = os.environ.get("QUORATE_WRITER_COUNT", "2")
 
 SCHEMA = """
 DROP VIEW IF EXISTS heavy_parcels;
@@ -71,7 +73,7 @@ def run_cluster_command(data_directory, base_port):
         return subprocess.check_output(command, text=True)
 
     try:
-        run("start", "--writers", "2", "--base-port", str(base_port))
+        run("start", "--writers", WRITER_COUNT, "--base-port", str(base_port))
         yield run
     finally:
         run("stop")

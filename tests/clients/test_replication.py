@@ -247,11 +247,45 @@ def test_subscription_gets_only_the_filtered_rows_and_listed_columns(publisher, 
     wait_for_subscriber(publisher, subscriber)
     for sql in [insertion.format(21, 40), "UPDATE orders SET amount = id",
                 # Rows enter the filter, leave it, and move within and outside it.
-                "UPDATE orders SET id = id + 100 + id % 2", "DELETE FROM orders WHERE id > 130"]:
+                "UPDATE orders SET id = id + 99 + id % 2 * 100", "DELETE FROM orders WHERE id > 220"]:
         execute(publisher, sql)
     wait_for_subscriber(publisher, subscriber)
     assert execute(subscriber, "TABLE orders ORDER BY id") == execute(
         publisher, "SELECT id, NULL, amount FROM orders WHERE id % 3 = 0 ORDER BY id")
+    execute(subscriber, "DROP SUBSCRIPTION copy")
+
+
+@pytest.mark.parametrize("uses_root", [False, True])
+def test_subscription_follows_a_partitioned_table(publisher, subscriber, uses_root):
+    def run_statements(*statements):
+        for sql in statements:
+            execute(publisher, sql)
+        wait_for_subscriber(publisher, subscriber)
+        assert execute(subscriber, f"TABLE {name} ORDER BY id") == execute(
+            publisher, f"SELECT * FROM {name} {condition} ORDER BY id")
+
+    name, condition = "scans", "WHERE (id % 2 = 0)" if uses_root else ""
+    table = "CREATE TABLE scans (id int PRIMARY KEY, note text)"
+    hierarchy = table + """ PARTITION BY RANGE (id);
+        CREATE TABLE early PARTITION OF scans FOR VALUES FROM (0) TO (10);
+        CREATE TABLE late PARTITION OF scans FOR VALUES FROM (10) TO (99) PARTITION BY RANGE (id);
+        CREATE TABLE latest PARTITION OF late DEFAULT"""
+    insertion = "INSERT INTO scans SELECT generate_series({}, {}), 'new'"
+    execute(subscriber, table if uses_root else hierarchy)
+    execute(publisher, f"{hierarchy}; {insertion.format(5, 15)};"
+                       f"CREATE PUBLICATION everything FOR TABLE scans {condition} "
+                       f"WITH (publish_via_partition_root = {uses_root})")
+    subscribe(subscriber, publisher)
+    run_statements()
+    run_statements(insertion.format(16, 20), "UPDATE scans SET id = id + 30 WHERE id < 8",
+                   "UPDATE scans SET note = id", "DELETE FROM latest WHERE id IN (11, 12)")
+    run_statements("TRUNCATE scans", insertion.format(8, 12))
+    if uses_root:
+        name = "events"
+        execute(subscriber, "ALTER TABLE scans RENAME TO events")
+        run_statements("ALTER TABLE scans RENAME TO events", "UPDATE events SET note = 'renamed'",
+                       "CREATE TABLE added PARTITION OF events DEFAULT",
+                       "TRUNCATE added; INSERT INTO added VALUES (100)")
     execute(subscriber, "DROP SUBSCRIPTION copy")
 
 

@@ -74,9 +74,11 @@ std::vector<const TableSchema*> list_table_hierarchy(const Catalog& catalog,
 std::vector<const TableSchema*> list_partition_ancestors(const Catalog& catalog,
                                                          const TableSchema& table) {
   std::vector<const TableSchema*> ancestors;
-  for (ObjectId id = table.partitioned_table_id; id != 0;
-       id = ancestors.back()->partitioned_table_id) {
-    ancestors.push_back(catalog.find_object<TableSchema>(id));
+  // A drop can have erased an ancestor.
+  for (ObjectId id = table.partitioned_table_id;
+       const auto* ancestor = catalog.find_object<TableSchema>(id);
+       id = ancestor->partitioned_table_id) {
+    ancestors.push_back(ancestor);
   }
   return ancestors;
 }

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "sql/catalog/partitions.h"
+
 namespace quorate {
 
 const PublicationMember* find_member(const PublicationSchema& publication, ObjectId object_id) {
@@ -26,16 +28,29 @@ Result<const PublicationSchema*> resolve_publication(const Catalog& catalog,
 std::optional<TablePublication> find_table_publication(const Catalog& catalog,
                                                        const TableSchema& table,
                                                        const PublicationSchema& publication) {
-  TablePublication result{.name = publication.name, .events = publication.events};
-  if (publication.has_all_tables ||
-      find_member(publication, catalog.get_namespace_id_of(table.id)) != nullptr) {
-    return result;
+  const auto includes_namespace = [&](const TableSchema* other) {
+    return publication.has_all_tables ||
+           find_member(publication, catalog.get_namespace_id_of(other->id)) != nullptr;
+  };
+  std::vector<const TableSchema*> levels = list_partition_ancestors(catalog, table);
+  levels.insert(levels.begin(), &table);
+  while (!includes_namespace(levels.back()) &&
+         find_member(publication, levels.back()->id) == nullptr) {
+    levels.pop_back();
+    if (levels.empty()) return std::nullopt;
   }
-  const PublicationMember* member = find_member(publication, table.id);
-  if (member == nullptr) return std::nullopt;
+  const std::uint8_t level = publication.uses_partition_root ? levels.size() - 1 : 0;
+  if (table.partitioning && (!publication.uses_partition_root || level > 0)) return std::nullopt;
+  const TableSchema& target = *levels[level];
+  TablePublication result{
+      .name = publication.name,
+      .events = publication.events,
+      .target = {level, target.id, std::string(catalog.get_namespace_of(target.id)), target.name}};
+  const PublicationMember* member = find_member(publication, target.id);
+  if (member == nullptr || includes_namespace(&target)) return result;
   result.filter_sql = member->filter_sql;
-  for (std::size_t index = 0; index < table.columns.size(); ++index) {
-    if (std::ranges::count(member->column_ids, table.columns[index].id) > 0)
+  for (std::size_t index = 0; index < target.columns.size(); ++index) {
+    if (std::ranges::count(member->column_ids, target.columns[index].id) > 0)
       result.column_indexes.push_back(index);
   }
   return result;

@@ -12,6 +12,15 @@
 
 namespace quorate {
 
+// The table under whose name a consumer gets a change.
+struct PublishedName {
+  // How many levels of partitioning it is above the changed table.
+  std::uint8_t level = 0;
+  ObjectId table_id = 0;
+  std::string namespace_name;
+  std::string name;
+};
+
 // How one publication sends the changes of a table.
 struct TablePublication {
   std::string name;
@@ -19,6 +28,7 @@ struct TablePublication {
   // The indexes of the columns of a column list, ascending.
   std::vector<std::uint16_t> column_indexes;
   std::string filter_sql;
+  PublishedName target;
 };
 
 struct PublishedType {
@@ -75,7 +85,8 @@ struct Truncation {
 // Fails with kUndefinedObject.
 Result<const PublicationSchema*> resolve_publication(const Catalog& catalog, std::string_view name);
 
-// Returns nullopt unless publication includes table.
+// Returns nullopt unless publication includes table. It includes a partitioned table only as the
+// target of publish_via_partition_root.
 [[nodiscard]] std::optional<TablePublication> find_table_publication(
     const Catalog& catalog, const TableSchema& table, const PublicationSchema& publication);
 

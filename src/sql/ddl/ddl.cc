@@ -78,10 +78,9 @@ Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, const DdlParam
       },
       statement.body));
   TRY(update_all_partitions(editor, old_catalog));
-  if (editor.has_changed_type_name()) {
-    TRY(rebuild_type_name_indexes(editor));
+  if (editor.has_changed_type_name()) TRY(rebuild_type_name_indexes(editor));
+  if (editor.has_changed_type_name() || has_changed_partitioned_table(editor, old_catalog))
     TRY(update_published_tables(editor));
-  }
   if (!TRY(read_proposals(*context.transaction)).empty()) {
     editor.get_result().tasks.push_back({.kind = PostCommitTask::Kind::kEraseProposals});
   }

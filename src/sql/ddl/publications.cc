@@ -7,6 +7,7 @@
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/role_commands.h"
 #include "sql/ddl/stored_expression.h"
+#include "sql/catalog/partitions.h"
 
 namespace quorate {
 namespace {
@@ -135,16 +136,22 @@ Result<void> change_members(CatalogEditor& editor, const ast::DefinePublication&
   return check_column_lists(editor.get_catalog(), publication);
 }
 
-// Fails if table has lost or changed a column that publication names.
+// Fails unless the column list and filter of publication can be applied to table.
 Result<void> check_member_columns(StatementContext& context, const TableSchema& table,
                                   const PublicationSchema& publication) {
   const PublicationMember* member = find_member(publication, table.id);
   const auto has_column = [&](std::uint16_t id) {
     return std::ranges::count(table.columns, id, &ColumnSchema::id) > 0;
   };
-  if (member == nullptr ||
-      (std::ranges::all_of(member->column_ids, has_column) &&
-       (member->filter_sql.empty() || analyze_filter(context, table, member->filter_sql)))) {
+  if (member == nullptr || (member->column_ids.empty() && member->filter_sql.empty())) return {};
+  if (table.partitioning && !publication.uses_partition_root) {
+    return make_error(ErrorCode::kInvalidParameterValue,
+                      R"(a column list or WHERE clause for partitioned table "{}" requires )"
+                      "publish_via_partition_root",
+                      table.name);
+  }
+  if (std::ranges::all_of(member->column_ids, has_column) &&
+      (member->filter_sql.empty() || analyze_filter(context, table, member->filter_sql))) {
     return {};
   }
   return make_error(
@@ -320,6 +327,19 @@ Result<void> update_published_tables(CatalogEditor& editor) {
     if (TRY(update_published_table(editor, table))) TRY(editor.put_object(std::move(table)));
   }
   return {};
+}
+
+bool has_changed_partitioned_table(CatalogEditor& editor, const Catalog& old_catalog) {
+  return std::ranges::any_of(
+      editor.get_context().used_trees.get_altered_table_ids(), [&](ObjectId id) {
+        const auto* old_table = old_catalog.find_object<TableSchema>(id);
+        const auto* table = editor.get_catalog().find_object<TableSchema>(id);
+        return old_table != nullptr && table != nullptr && table != old_table &&
+               table->partitioning &&
+               (old_catalog.get_namespace_id_of(id) !=
+                    editor.get_catalog().get_namespace_id_of(id) ||
+                !differ_only_in_partitions(*old_table, *table));
+      });
 }
 
 Result<void> rename_filtered_column(CatalogEditor& editor, ObjectId table_id,

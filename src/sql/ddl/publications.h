@@ -19,6 +19,10 @@ Result<bool> update_published_table(CatalogEditor& editor, TableSchema& table);
 // Applies update_published_table to every table.
 Result<void> update_published_tables(CatalogEditor& editor);
 
+// Returns whether the statement has changed more of a partitioned table than its list of
+// partitions. The descriptions of its partitions can then be outdated.
+[[nodiscard]] bool has_changed_partitioned_table(CatalogEditor& editor, const Catalog& old_catalog);
+
 // Call before the table with the renamed column is stored.
 Result<void> rename_filtered_column(CatalogEditor& editor, ObjectId table_id,
                                     std::string_view old_name, std::string_view new_name);

@@ -19,6 +19,7 @@ struct PgoutputOptions {
 
 // How the publications of a consumer send one version of a table.
 struct TableSelection {
+  ObjectId relation_id = 0;
   PublishedEvents events;
   // The events that some publication sends without a filter.
   PublishedEvents unfiltered_events;
@@ -38,13 +39,13 @@ void append_name(std::string_view name, std::string& message) {
   message.append(name).push_back('\0');
 }
 
-std::vector<std::string> describe_relation(const TableVersion& version,
+std::vector<std::string> describe_relation(const TableVersion& version, const PublishedName& target,
                                            std::span<const std::uint16_t> column_indexes) {
   const TableSchema& table = version.table;
   std::vector<std::string> messages;
-  std::string relation = make_message('R', table.id);
-  append_name(version.namespace_name, relation);
-  append_name(table.name, relation);
+  std::string relation = make_message('R', target.table_id);
+  append_name(target.namespace_name, relation);
+  append_name(target.name, relation);
   relation += get_identity_code(table.replica_identity);
   append_big_endian(static_cast<std::uint16_t>(column_indexes.size()), relation);
   for (const std::uint16_t index : column_indexes) {
@@ -67,8 +68,21 @@ Result<TableSelection> select_table(StatementContext& context, const TableVersio
   const TableSchema& table = version.table;
   TableSelection selection;
   std::optional<std::vector<std::uint16_t>> columns;
-  for (const TablePublication& publication : version.publications) {
-    if (std::ranges::count(publication_names, publication.name) == 0) continue;
+  std::vector<TablePublication> publications = version.publications;
+  std::erase_if(publications, [&](const TablePublication& publication) {
+    return std::ranges::count(publication_names, publication.name) == 0;
+  });
+  if (publications.empty()) return selection;
+  // The publications with the highest target decide the name, the columns and the filters.
+  std::ranges::sort(publications, std::greater(),
+                    [](const TablePublication& publication) { return publication.target.level; });
+  const PublishedName& target = publications.front().target;
+  for (const TablePublication& publication : publications) {
+    if (publication.target.level < target.level) {
+      selection.unfiltered_events.bits |= publication.events.bits & ~selection.events.bits;
+      selection.events.bits |= publication.events.bits;
+      continue;
+    }
     std::vector<std::uint16_t> listed = list_sent_columns(table, publication);
     if (columns && columns != listed) {
       return make_error(
@@ -85,9 +99,9 @@ Result<TableSelection> select_table(StatementContext& context, const TableVersio
                                      TRY(bind_check(context, table, publication.filter_sql)));
     }
   }
-  if (!columns) return selection;
+  selection.relation_id = target.table_id;
   selection.column_indexes = std::move(*columns);
-  selection.description = describe_relation(version, selection.column_indexes);
+  selection.description = describe_relation(version, target, selection.column_indexes);
   return selection;
 }
 
@@ -99,7 +113,10 @@ class Pgoutput final : public OutputPlugin {
   [[nodiscard]] bool has_binary_output() const override { return true; }
 
   Result<bool> includes_event(const TableVersion& table, TriggerEvent event) override {
-    return TRY(load_selection(table))->events.has_event(event);
+    const TableSelection& selection = *TRY(load_selection(table));
+    // Under the name of its partitioned table, a truncation would empty the other partitions.
+    return selection.events.has_event(event) &&
+           (event != TriggerEvent::kTruncate || selection.relation_id == table.table.id);
   }
 
   Result<bool> filter_change(const TableVersion& table, RowChange& change) override {
@@ -131,7 +148,7 @@ class Pgoutput final : public OutputPlugin {
   Result<void> write_row_change(const TableVersion& table, const RowChange& change) override {
     const TableSelection& selection = *TRY(load_selection(table));
     message_.assign(1, get_event_name(change.event).front());
-    append_big_endian(TRY(write_relation(table, selection)), message_);
+    append_big_endian(TRY(write_relation(selection)), message_);
     if (!change.old_row.empty()) {
       message_ += table.table.replica_identity == ReplicaIdentity::kFull ? 'O' : 'K';
       TRY(append_tuple(table.table, selection, change.old_row));
@@ -150,7 +167,7 @@ class Pgoutput final : public OutputPlugin {
                      static_cast<std::uint8_t>((truncation.cascades ? 1 : 0) +
                                                (truncation.restarts_sequences ? 2 : 0)));
     for (const TableVersion* table : tables) {
-      append_big_endian(TRY(write_relation(*table, *TRY(load_selection(*table)))), message);
+      append_big_endian(TRY(write_relation(*TRY(load_selection(*table)))), message);
     }
     return send_message(message);
   }
@@ -172,8 +189,8 @@ class Pgoutput final : public OutputPlugin {
   }
 
   // Describes the table, unless the consumer has that description. Returns its id in messages.
-  Result<ObjectId> write_relation(const TableVersion& table, const TableSelection& selection) {
-    const ObjectId id = table.table.id;
+  Result<ObjectId> write_relation(const TableSelection& selection) {
+    const ObjectId id = selection.relation_id;
     std::vector<std::string>& sent_description = sent_descriptions_[id];
     if (sent_description == selection.description) return id;
     sent_description = selection.description;

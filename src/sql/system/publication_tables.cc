@@ -67,9 +67,8 @@ std::vector<PublishedEntry> list_entries_of(const Catalog& catalog,
                                             const PublicationSchema& publication) {
   std::vector<PublishedEntry> entries;
   for (const TableSchema* table : catalog.list_objects<TableSchema>()) {
-    if (std::optional<TablePublication> entry =
-            find_table_publication(catalog, *table, publication))
-      entries.push_back({std::move(*entry), table});
+    std::optional<TablePublication> entry = find_table_publication(catalog, *table, publication);
+    if (entry && entry->target.level == 0) entries.push_back({std::move(*entry), table});
   }
   return entries;
 }
@@ -125,7 +124,8 @@ void add_publication_tables(SystemObjects& objects) {
                                   {"prpubid", kOid, &MemberEntry::publication_id},
                                   {"prrelid", kOid, &MemberEntry::object_id},
                                   {"prqual", kText, find_filter<MemberEntry>},
-                                  {"prattrs", kInt2Vector, [](const MemberEntry& member) {
+                                  // pg_dump casts it to an array, which fails for an int2vector.
+                                  {"prattrs", *find_array_type(kInt2), [](const MemberEntry& member) {
                                      return list_attribute_numbers(member.column_ids);
                                    }}});
   using Item = PublishedEntry;

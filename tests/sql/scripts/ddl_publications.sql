@@ -98,6 +98,32 @@ ALTER TABLE orders DROP note;
 
 DROP PUBLICATION narrow;
 
+-- Partitioned tables.
+CREATE TABLE trips (id int PRIMARY KEY, note text, miles int) PARTITION BY RANGE (id);
+CREATE TABLE old_trips PARTITION OF trips FOR VALUES FROM (0) TO (10) PARTITION BY RANGE (id);
+CREATE TABLE oldest_trips PARTITION OF old_trips DEFAULT;
+CREATE PUBLICATION leaves FOR TABLE trips;
+CREATE PUBLICATION middle FOR TABLE old_trips, oldest_trips WITH (publish_via_partition_root);
+CREATE PUBLICATION root FOR TABLE trips (id, miles) WHERE (id > 0), old_trips WITH (publish_via_partition_root);
+CREATE TABLE new_trips PARTITION OF trips DEFAULT;
+ALTER TABLE trips RENAME id TO number;
+ALTER TABLE trips DROP note;
+INSERT INTO trips VALUES (1, 1), (11, 1);
+UPDATE trips SET miles = 2;
+SELECT pubname, tablename FROM pg_publication_tables
+WHERE pubname IN ('leaves', 'middle', 'root') ORDER BY 1, 2;
+ALTER PUBLICATION root SET TABLE trips WHERE (miles > 0);
+
+-- errors
+DELETE FROM new_trips;
+ALTER PUBLICATION root SET (publish_via_partition_root = false);
+ALTER PUBLICATION leaves SET TABLE trips (number);
+
+ALTER TABLE trips DETACH PARTITION old_trips;
+DELETE FROM oldest_trips RETURNING *;
+DROP TABLE trips, old_trips;
+DROP PUBLICATION leaves, middle, root;
+
 -- pg_lsn.
 CREATE TABLE positions (lsn pg_lsn PRIMARY KEY, others pg_lsn[]);
 INSERT INTO positions VALUES ('0/0', '{1/a}'), ('FFFFFFFF/FFFFFFFF', NULL), ('80000000/0', NULL),
