@@ -1,6 +1,6 @@
 # The change feed
 
-Status: in use. The target of under 10% at 40,000 commits/s is not shown.
+Status: in use. Small transactions miss the cost target of 10%, and 40,000 commits/s has not been measured.
 
 ## Problem
 
@@ -44,4 +44,14 @@ Within a batch, the key is the sum of the applied snapshot and a submission numb
 
 ## Measurements
 
-`benchmarks/change_feed.py` measures the cost and the lag.
+`benchmarks/change_feed.py`, with two writers, six storage nodes, the clients and the consumer saturating the same two cores of a busy machine. The profile
+of the compiler predated the feed. Medians and ranges of five alternating runs of 4 s, in commits/s:
+
+| Mix | Unpublished | Published | Published and followed | p99 lag |
+|---|---|---|---|---|
+| `regional`, 200 clients | 10,319 (9,180-13,603) | 8,708 (8,110-8,839) | 5,294 (4,051-7,846) | 143-380 ms |
+| `services`, 100 clients | 1,377 (1,236-2,272) | 1,264 (1,201-2,053) | 1,176 (1,090-1,866) | 107-151 ms |
+
+Three of the followed `regional` runs coincided with a RocksDB compaction. In a `perf` profile of followed writers, streaming took 3.9% of the samples, appending records 2.4%,
+recording rows 0.7% and maintenance 0.6%. Most of the cost is the lane's page version, in the commit pipeline and on the storage nodes. To lower it,
+the commits of one log entry would have to share a page version, or a small record would have to travel in the entry.

@@ -3,11 +3,11 @@
 #include "base/codec.h"
 #include "sql/catalog/catalog_codec.h"
 #include "sql/catalog/object_names.h"
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/published_table.h"
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/role_commands.h"
 #include "sql/ddl/stored_expression.h"
-#include "sql/catalog/partitions.h"
 
 namespace quorate {
 namespace {

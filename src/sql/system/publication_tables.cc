@@ -119,15 +119,15 @@ void add_publication_tables(SystemObjects& objects) {
                                  {{"oid", kOid, &MemberEntry::id},
                                   {"pnpubid", kOid, &MemberEntry::publication_id},
                                   {"pnnspid", kOid, &MemberEntry::object_id}});
-  add_virtual_table<MemberEntry>(objects, {6106, "pg_publication_rel"}, list_members<true>,
-                                 {{"oid", kOid, &MemberEntry::id},
-                                  {"prpubid", kOid, &MemberEntry::publication_id},
-                                  {"prrelid", kOid, &MemberEntry::object_id},
-                                  {"prqual", kText, find_filter<MemberEntry>},
-                                  // pg_dump casts it to an array, which fails for an int2vector.
-                                  {"prattrs", *find_array_type(kInt2), [](const MemberEntry& member) {
-                                     return list_attribute_numbers(member.column_ids);
-                                   }}});
+  add_virtual_table<MemberEntry>(
+      objects, {6106, "pg_publication_rel"}, list_members<true>,
+      {{"oid", kOid, &MemberEntry::id},
+       {"prpubid", kOid, &MemberEntry::publication_id},
+       {"prrelid", kOid, &MemberEntry::object_id},
+       {"prqual", kText, find_filter<MemberEntry>},
+       // pg_dump casts it to an array, which fails for an int2vector.
+       {"prattrs", *find_array_type(kInt2),
+        [](const MemberEntry& member) { return list_attribute_numbers(member.column_ids); }}});
   using Item = PublishedEntry;
   add_virtual_table<Item>(objects, {12262, "pg_publication_tables"}, list_published_entries,
                           {{"pubname", kName, &Item::name},
