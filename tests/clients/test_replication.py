@@ -247,7 +247,8 @@ def test_subscription_gets_only_the_filtered_rows_and_listed_columns(publisher, 
     wait_for_subscriber(publisher, subscriber)
     for sql in [insertion.format(21, 40), "UPDATE orders SET amount = id",
                 # Rows enter the filter, leave it, and move within and outside it.
-                "UPDATE orders SET id = id + 99 + id % 2 * 100", "DELETE FROM orders WHERE id > 220"]:
+                "UPDATE orders SET id = id + 99 + id % 2 * 100",
+                "DELETE FROM orders WHERE id > 220"]:
         execute(publisher, sql)
     wait_for_subscriber(publisher, subscriber)
     assert execute(subscriber, "TABLE orders ORDER BY id") == execute(

@@ -15,7 +15,7 @@ SELECT pubname, puballtables, pubinsert, pubupdate, pubdelete, pubtruncate, pubv
        obj_description(oid, 'pg_publication')
 FROM pg_publication ORDER BY 1;
 SELECT * FROM pg_publication_tables ORDER BY 1, 2, 3;
-SELECT prrelid::regclass, prqual IS NULL, prattrs FROM pg_publication_rel;
+SELECT prrelid::regclass, prqual IS NULL, prattrs IS NULL FROM pg_publication_rel;
 SELECT pnnspid::regnamespace FROM pg_publication_namespace;
 SELECT relid::regclass, attrs FROM pg_get_publication_tables('part');
 SELECT pg_relation_is_publishable('parcels'), pg_relation_is_publishable('labels');
@@ -73,7 +73,7 @@ INSERT INTO orders VALUES (1, 1);
 CREATE PUBLICATION narrow FOR TABLE orders (region, id) WHERE (id > 5);
 ALTER TABLE orders RENAME id TO number;
 SELECT attnames, rowfilter LIKE '%number%' FROM pg_publication_tables;
-SELECT prattrs, prattrs[0] FROM pg_publication_rel;
+SELECT unnest(prattrs) FROM pg_publication_rel;
 SELECT attrs FROM pg_get_publication_tables('narrow');
 UPDATE orders SET region = 2;
 ALTER PUBLICATION narrow SET TABLE orders WHERE (region = 1);
