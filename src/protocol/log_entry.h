@@ -59,9 +59,12 @@ struct AttemptRecords {
   // microseconds since 1970 on its writer's clock, and the others have zero. A ClockStep is
   // three attempts without records, which have zero and its two times.
   Priority priority = 0;
-  // Its redo must not be shown to a rival.
+  // Its redo must not be shown to a rival. A log entry has WriteSet::has_row_turns here instead.
   bool is_hidden = false;
   absl::InlinedVector<Record, 4> records;
+
+  // Requires an attempt of a log entry.
+  [[nodiscard]] bool has_row_turns() const { return is_hidden; }
 };
 
 // Calls visit with each AttemptRecords in a concatenation of their encodings. Requires valid input,

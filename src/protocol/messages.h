@@ -14,6 +14,7 @@
 #include "protocol/history_messages.h"
 #include "protocol/incarnations.h"
 #include "protocol/log_history.h"
+#include "protocol/row_turn_messages.h"
 
 namespace quorate {
 
@@ -570,7 +571,8 @@ using Message =
                  HandoverRequest, HandoverReply, PageComparison, SnapshotHold, LinkReport,
                  RelayedPacket, LostEntryNotice, TickCountNotice, ForcedRestartNotice,
                  MembershipRequest, BackfillRequest, BackfillReply, DependencyReport, HealthRequest,
-                 HealthReply, RegistrationRequest, RegistrationReply>;
+                 HealthReply, RegistrationRequest, RegistrationReply, RowClaimUpdate,
+                 RowClaimRequest, RowTurnNotice, RowQueueRequest, RowQueueReply>;
 
 // What the network carries.
 struct Packet {

@@ -27,6 +27,8 @@ bool is_control_message(const Message& message) {
          std::holds_alternative<SnapshotHold>(message) ||
          std::holds_alternative<FenceRequest>(message) ||
          std::holds_alternative<FenceReply>(message) ||
+         std::holds_alternative<RowClaimUpdate>(message) ||
+         std::holds_alternative<RowClaimRequest>(message) ||
          std::holds_alternative<MembershipRequest>(message) ||
          std::holds_alternative<MembershipNotice>(message) ||
          std::holds_alternative<MemberStatus>(message);

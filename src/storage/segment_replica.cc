@@ -63,6 +63,7 @@ void SegmentReplica::handle_membership_change() {
   copier_.handle_membership_change();
   hot_page_copier_.forget_copies();
   fence_.record_promotion(placement.get_promotion_version(context_.get_self()));
+  row_claims_.handle_membership_change();
   prober_.discard_rounds();
 }
 
@@ -141,6 +142,7 @@ void SegmentReplica::tick() {
   fence_.try_pass(applied_);
   retention_.tick();
   votes_.get_claims().tick();
+  row_claims_.tick();
   legacy_check_.tick();
   if (is_history_confirmed()) backfiller_.tick();
   copier_.tick();
@@ -307,6 +309,7 @@ void SegmentReplica::apply_attempt(Slot slot, LogPosition position, const Attemp
 void SegmentReplica::advance(Slot slot, const LogProgress& progress) {
   applied_.at(slot) = progress;
   votes_.release_decided(slot, progress);
+  row_claims_.release_ended_epoch(slot);
   if (!waiting_reads_.empty()) serve_waiting_reads_.request();
 }
 

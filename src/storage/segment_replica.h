@@ -12,6 +12,7 @@
 #include "storage/repair/page_scrubber.h"
 #include "storage/repair/segment_reclaimer.h"
 #include "storage/salvage/salvage_retention.h"
+#include "storage/votes/row_claim_table.h"
 #include "storage/votes/vote_table.h"
 #include "storage/votes/voting_fence.h"
 
@@ -71,6 +72,10 @@ class SegmentReplica final : private LogConsumer {
   void handle(NodeId sender, const PageRequest& request);
   void handle(NodeId sender, const ClaimUpdate& update) {
     votes_.get_claims().handle(sender, update);
+  }
+  void handle(NodeId sender, const RowClaimUpdate& update) { row_claims_.handle(sender, update); }
+  void handle(NodeId sender, const RowQueueRequest& request) {
+    row_claims_.handle(sender, request);
   }
   void handle(NodeId sender, const SyncReply& reply) { prober_.handle(sender, reply); }
   void handle(NodeId /*sender*/, FetchReply reply) {
@@ -162,6 +167,7 @@ class SegmentReplica final : private LogConsumer {
   DeferredCall serve_waiting_reads_;
 
   AppliedLogs applied_;
+  RowClaimTable row_claims_{context_, fence_, applied_};
 
   Snapshot requested_checkpoint_;
   std::optional<SyncTargets> previous_targets_;

@@ -73,6 +73,7 @@ bool Engine::has_ended(WriterEpoch writer_epoch) const {
 
 void Engine::tick() {
   services_.scheduler.tick();
+  services_.row_turns.tick();
   services_.conflicts.tick();
   services_.recent_losses.remove_expired(writer_.get_context().get_time());
   services_.sync_policy.tick();

@@ -64,10 +64,21 @@ class Engine final : public TransactionManager, private Writer::Observer {
   [[nodiscard]] Duration get_cache_lag() const override;
 
  private:
-  void handle_page_changes() override { services_.scheduler.handle_page_changes(); }
-
+  void handle_page_changes() override {
+    services_.scheduler.handle_page_changes();
+    services_.row_turns.handle_page_changes();
+  }
   void handle(NodeId sender, const TurnNotice& notice) override {
     services_.scheduler.handle(sender, notice);
+  }
+  void handle(NodeId sender, const RowTurnNotice& notice) override {
+    services_.row_turns.handle(sender, notice);
+  }
+  void handle(NodeId sender, const RowClaimRequest& request) override {
+    services_.row_turns.handle(sender, request);
+  }
+  void handle(NodeId sender, RowQueueReply reply) override {
+    services_.row_turns.handle(sender, std::move(reply));
   }
   void handle(NodeId sender, MemberStatus status) override {
     storage_monitor_.record_status(sender, status);

@@ -39,6 +39,11 @@ std::unique_ptr<TransactionRunner> Runner::create_nested_runner() {
   return runner;
 }
 
+RowWaiter& Runner::get_row_waiter() {
+  if (!row_waiter_) row_waiter_ = std::make_unique<RowWaiter>(services_, fiber_, *this);
+  return *row_waiter_;
+}
+
 std::unique_ptr<Transaction> Runner::import_snapshot(const OpenSnapshot& snapshot) {
   return std::make_unique<PageTransaction>(services_, fiber_, TransactionOptions(),
                                            Visibility::kCommitted, snapshot);
@@ -109,6 +114,7 @@ Result<void> Runner::run_without_spilling(const TransactionOptions& options, Ret
                                           PageBody body) {
   return run_with_retries(options, retry_state, [&](PageTransaction& transaction) {
     transaction.disable_spilling();
+    transaction.declare_row_turns();
     return body(transaction);
   });
 }
@@ -171,6 +177,7 @@ Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& optio
   fiber_.set_restartable_view(&transaction->get_view());
   Result<void> result = execute_body(body, *transaction, retry_state);
   fiber_.set_restartable_view(outer_view);
+  if (options.waits_for_rows && row_waiter_->has_all_turns()) transaction->declare_row_turns();
   if (result && transaction->is_plain_read() && !retry_state.ticket) return Outcome();
   // An ordinary execution prepares its attempt before it takes the lock.
   if (!result || !transaction->has_pages() || transaction->is_long() ||
@@ -203,7 +210,8 @@ Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& optio
   }
   if (!result) {
     // A replay joins the chain at once, in the same turn, whatever becomes of the predecessors.
-    if (options.is_replayed && !depends_on_data(result)) return Failure(std::move(result.error()));
+    if ((options.is_replayed || options.waits_for_rows) && !depends_on_data(result))
+      return Failure(std::move(result.error()));
     if (retry_state.has_lost_to_speculation) {
       retry_state.ticket.reset();
       return Failure(std::move(result.error()));

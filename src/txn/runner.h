@@ -7,6 +7,7 @@
 #include "txn/rows/row_placer.h"
 #include "txn/transaction_manager.h"
 #include "txn/transaction_services.h"
+#include "txn/waiting/row_waiter.h"
 
 namespace quorate {
 
@@ -41,6 +42,7 @@ class Runner final : public TransactionRunner, private RowTransaction::LookupObs
   Result<void> confirm_reads(Transaction& transaction) override;
   Result<void> run_one_shot(const TransactionOptions& options, Body body) override;
   [[nodiscard]] bool has_confirmed_failure() const override { return has_confirmed_failure_; }
+  RowWaiter& get_row_waiter() override;
   Result<void> synchronize() override { return fiber_.synchronize(); }
   void set_interrupt(std::optional<Error> error) override {
     fiber_.set_interrupt(std::move(error));
@@ -245,6 +247,8 @@ class Runner final : public TransactionRunner, private RowTransaction::LookupObs
   Writer& writer_;
   ClientFiber fiber_;
   std::function<std::string(TreeId)> describe_tree_;
+  // Null until get_row_waiter is called.
+  std::unique_ptr<RowWaiter> row_waiter_;
   // See create_nested_runner.
   const Runner* parent_ = nullptr;
 

@@ -49,6 +49,7 @@ Result<Runner::Outcome> Runner::try_commit(PreparedAttempt& prepared, RetryState
   }
   if (outcome) return std::move(*outcome);
 
+  if (row_waiter_) row_waiter_->record_attempt(prepared.attempt);
   outcome = TRY(finish_commit(prepared.attempt, predecessors));
   if (outcome->kind != kCommitted) {
     record_unconfirmed_loss(prepared, *outcome);

@@ -35,7 +35,8 @@ Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& opt
                                  services_.sync_policy.should_synchronize();
   if (effective_options.is_strong) TRY(fiber_.synchronize());
   signature_.clear();
-  may_lose_early_ = is_opening_ = options.requires_current_data && !options.is_replayed;
+  is_opening_ = options.requires_current_data && !options.is_replayed;
+  may_lose_early_ = is_opening_ && !options.waits_for_rows;
   early_loss_.reset();
   if (!options.is_single_query) {
     const bool has_state = options.continues_transaction && !retry_state_.retry_deadline;
@@ -288,7 +289,8 @@ Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, RetrySt
   Result<void> result = run_with_retries(
       {.requires_current_data = transaction.get_pages().get_freshness().is_unconfirmed(),
        .max_retries = transaction.get_options().max_retries,
-       .is_replayed = transaction.get_options().is_replayed},
+       .is_replayed = transaction.get_options().is_replayed,
+       .waits_for_rows = transaction.get_options().waits_for_rows},
       placement, [&](PageTransaction& target) -> Result<void> {
         if (may_lose_early_ && !retry_state.has_reserved) TRY(placer.check_expected_versions());
         Result<void> placed =

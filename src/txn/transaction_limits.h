@@ -27,6 +27,10 @@ struct TransactionLimits {
   std::size_t min_early_loss_retry_count = 4;
   // A transaction that polls for another's commit learns within this time that it cannot see it.
   Duration confirmation_interval = std::chrono::milliseconds(500);
+  // A transaction that would exceed one of these claims no further row. The second counts the
+  // claims of all transactions of the writer.
+  std::size_t max_row_turn_count = 32'768;
+  std::size_t max_writer_row_turn_count = 262'144;
 };
 
 }  // namespace quorate

@@ -14,6 +14,8 @@
 
 namespace quorate {
 
+class RowWaiter;
+
 // A transaction that begins within this time after an interactive loser may be its retry.
 inline constexpr std::chrono::seconds kRetryWindow{1};
 
@@ -36,6 +38,8 @@ struct TransactionOptions {
   // The caller executes an interactive loser again, at once. So if all that it read is unchanged,
   // it commits even if concurrent transactions have written other rows of its leaves.
   bool is_replayed = false;
+  // The caller gets the turns of its rows from TransactionRunner::get_row_waiter.
+  bool waits_for_rows = false;
   // It replaces the snapshot of the runner's last interactive transaction, or replays that one, and
   // so keeps its priority and its right to a reservation.
   bool continues_transaction = false;
@@ -122,6 +126,9 @@ class TransactionRunner {
   // Returns whether the last run_one_shot returned the failure of its last execution, and all that
   // this execution read is committed and as current as its options require.
   [[nodiscard]] virtual bool has_confirmed_failure() const = 0;
+
+  // Call before the start of a transaction with TransactionOptions::waits_for_rows.
+  virtual RowWaiter& get_row_waiter() = 0;
 
   // Waits until this writer has applied every commit acknowledged before the call.
   virtual Result<void> synchronize() = 0;

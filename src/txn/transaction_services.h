@@ -11,6 +11,7 @@
 #include "txn/sharded_trees.h"
 #include "txn/sync_policy.h"
 #include "txn/transaction_limits.h"
+#include "txn/waiting/row_turns.h"
 
 namespace quorate {
 
@@ -33,6 +34,7 @@ struct TransactionServices {
   SyncPoints& sync_points;
   SyncPolicy sync_policy;
   ContentionScheduler scheduler;
+  RowTurns row_turns{writer};
   LostSearches lost_searches;
   RecentLosses recent_losses;
   MaintenanceQueue maintenance;

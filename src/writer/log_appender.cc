@@ -95,7 +95,8 @@ void LogAppender::append(EntryHeader header, std::vector<MutableAttemptRef> atte
   for (const MutableAttemptRef& attempt : attempts) {
     CHECK(attempt->get_log_index() == header.position.index);
     std::ranges::copy(attempt->altered_trees, std::back_inserter(header.altered_trees));
-    AttemptRecords logged{.sequence = attempt->get_sequence()};
+    AttemptRecords logged{.sequence = attempt->get_sequence(),
+                          .is_hidden = attempt->has_row_turns || attempt->is_no_op};
     if (encoded.empty()) {
       logged.priority = context_.get_loop().get_wall_time().time_since_epoch().count();
     }

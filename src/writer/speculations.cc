@@ -39,6 +39,8 @@ void Speculations::start(const TurnNotice& notice) {
   WriteSet write_set;
   write_set.pages.push_back(
       {.page = notice.page, .base_version = notice.version - 1, .image = std::move(image)});
+  // find_optimistic_change restarts a placement that has read it, and must ignore it otherwise.
+  write_set.has_row_turns = true;
   const auto attempt = std::make_shared<Attempt>(std::move(write_set));
   undecided_.add(attempt);
   pages_[notice.page] = {.attempt = attempt,

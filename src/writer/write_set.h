@@ -92,6 +92,8 @@ struct WriteSet {
   bool is_awaitable = false;
   // Its transaction has committed new pages ahead of it.
   bool has_spilled = false;
+  // It changes no row, or its transaction has the turn of every row that it has used (Q4).
+  bool has_row_turns = false;
   // It belongs to no transaction. See ChainRepair.
   bool is_no_op = false;
   // W3. Cleared when its own attempt stops voting.

@@ -103,6 +103,9 @@ void Writer::handle_message(NodeId sender, std::string_view encoded) {
                           }
                           observer_.handle(sender, notice);
                         },
+                        [&](RowTurnNotice& notice) { observer_.handle(sender, notice); },
+                        [&](RowClaimRequest& request) { observer_.handle(sender, request); },
+                        [&](RowQueueReply& reply) { observer_.handle(sender, std::move(reply)); },
                         [&](WatchReply& reply) { watcher_.handle(sender, std::move(reply)); },
                         [&](ForeignAbortNotice& notice) { pipeline_.handle(notice); },
                         [&](MemberStatus& status) { observer_.handle(sender, std::move(status)); },
@@ -225,7 +228,7 @@ void Writer::lose_epoch() {
 // --- Applying ---
 
 void Writer::apply_entry(Slot slot, LogEntry& entry) {
-  ++applied_count_;
+  optimistic_writes_.record_entry(entry, ++applied_count_);
   // B8
   context_.get_loop().advance_wall_time(WallTime(Duration(get_commit_time(entry))));
   record_ended_epoch(slot, entry.header);
@@ -237,7 +240,7 @@ void Writer::apply_entry(Slot slot, LogEntry& entry) {
 }
 
 void Writer::skip_entries(Slot slot, const EntryHeader& header) {
-  ++applied_count_;
+  optimistic_writes_.record_skipped_entries(++applied_count_);
   record_ended_epoch(slot, header);
   cache_.clear();
   page_fetcher_.detach_loads();

@@ -6,6 +6,7 @@
 #include "writer/commit_pipeline.h"
 #include "writer/commit_watcher.h"
 #include "writer/log_sync.h"
+#include "writer/optimistic_writes.h"
 #include "writer/page_reader.h"
 #include "writer/sync_points.h"
 
@@ -28,6 +29,9 @@ class Writer final : private MessageReceiver,
     virtual void handle_page_changes() = 0;
 
     virtual void handle(NodeId sender, const TurnNotice& notice) = 0;
+    virtual void handle(NodeId sender, const RowTurnNotice& notice) = 0;
+    virtual void handle(NodeId sender, const RowClaimRequest& request) = 0;
+    virtual void handle(NodeId sender, RowQueueReply reply) = 0;
     virtual void handle(NodeId sender, MemberStatus status) = 0;
     // From another writer, without snapshots: it has a long transaction that may write.
     virtual void handle(NodeId sender, const SnapshotHold& hold) = 0;
@@ -89,6 +93,8 @@ class Writer final : private MessageReceiver,
   // Returns whether every log is closed or has an applied entry that depends on entry, and
   // no writer can take a snapshot without it (C2). entry was chosen before chosen_time.
   [[nodiscard]] bool is_acknowledged_by_all(EntryId entry, MonotonicTime chosen_time) const;
+
+  [[nodiscard]] OptimisticWrites& get_optimistic_writes() { return optimistic_writes_; }
 
   // --- Committing ---
 
@@ -161,6 +167,7 @@ class Writer final : private MessageReceiver,
   SyncPoints sync_points_{sync_, reader_};
   EpochElection election_;
   WaitList progress_waiters_;
+  OptimisticWrites optimistic_writes_;
 
   Phase phase_ = Phase::kElecting;
   EntryHeader marker_;

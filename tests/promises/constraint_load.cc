@@ -156,7 +156,8 @@ class ConstraintClient {
           (uses_named_lock_ && error->code == ErrorCode::kAdminShutdown)) {
         connections_[connection_index_].reset();
         std::this_thread::sleep_for(kReconnectionDelay);
-      } else if (is_constraint_error(error) || error->code == ErrorCode::kSerializationFailure) {
+      } else if (is_constraint_error(error) || error->code == ErrorCode::kSerializationFailure ||
+                 (is_waiting_[connection_index_] && error->code == ErrorCode::kDeadlockDetected)) {
         ++counts_[fmt::format("refused with {}", get_sqlstate(error->code))];
       } else {
         return make_error(error->code, "constraint load: {}", client::describe_error(error));
@@ -200,7 +201,11 @@ class ConstraintClient {
     std::optional<Connection>& connection = connections_[connection_index_];
     if (!connection || draw_index(200) == 0) {
       connection = TRY(Connection::open(dsns_[draw_index(dsns_.size())], kTimeout));
-      if (draw_index(2) == 0) TRY(connection->execute("SET quorate.on_conflict = replay"));
+      constexpr std::array kPolicies = {"error", "replay", "wait"};
+      const std::size_t policy_index = draw_index(kPolicies.size());
+      is_waiting_[connection_index_] = policy_index == 2;
+      TRY(connection->execute(fmt::format("SET quorate.on_conflict = {}; SET deadlock_timeout = 50",
+                                          kPolicies[policy_index])));
     }
     TRY(connection->roll_back());
     return &*connection;
@@ -263,7 +268,7 @@ class ConstraintClient {
         fmt::format("SELECT FROM promise_vehicles WHERE id = {} FOR UPDATE", id)));
     TRY(change_bookings(connection, id));
     TRY(connection.execute("COMMIT"));
-    ++counts_["locking commits"];
+    ++counts_[is_waiting_[connection_index_] ? "waiting commits" : "locking commits"];
     return {};
   }
 
@@ -374,6 +379,8 @@ class ConstraintClient {
   std::int64_t increment_count_ = 0;
   std::int64_t unknown_increment_count_ = 0;
   std::array<std::optional<Connection>, 2> connections_;
+  // Whether each has quorate.on_conflict = wait.
+  std::array<bool, 2> is_waiting_{};
   std::size_t connection_index_ = 0;
   // Whether the current step does.
   bool uses_named_lock_ = false;

@@ -26,9 +26,11 @@ add_test(NAME Simulator.LockSeeds COMMAND quorate_simulator --locks --seeds 40 -
 add_test(NAME Simulator.MixedSeeds COMMAND quorate_simulator --mixed --seeds 40 --jobs 2)
 add_test(NAME Simulator.FeedSeeds COMMAND quorate_simulator --feed --seeds 20 --jobs 2)
 add_test(NAME Simulator.ChainSeeds COMMAND quorate_simulator --chains --seeds 40 --jobs 2)
+add_test(NAME Simulator.WaitSeeds COMMAND quorate_simulator --waits --seeds 40 --jobs 2)
 # COST starts them early, because they are the longest tests under the sanitizers.
 set_tests_properties(Simulator.QuickSeeds Simulator.SqlSeeds Simulator.LockSeeds
                      Simulator.MixedSeeds Simulator.FeedSeeds Simulator.ChainSeeds
+                     Simulator.WaitSeeds
                      PROPERTIES LABELS simulation PROCESSORS 2 COST 900)
 set_tests_properties(Simulator.QuickSeeds PROPERTIES PROCESSORS 4)
 

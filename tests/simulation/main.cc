@@ -20,6 +20,7 @@
 #include "tests/simulation/sql/partition_programs.h"
 #include "tests/simulation/sql/plpgsql_programs.h"
 #include "tests/simulation/sql/sql_run.h"
+#include "tests/simulation/sql/wait_programs.h"
 
 namespace quorate::simulation {
 namespace {
@@ -38,6 +39,7 @@ struct Arguments {
   bool runs_mixed = false;
   bool runs_chains = false;
   bool follows_feed = false;
+  bool runs_waits = false;
 
   [[nodiscard]] Result<RunSummary> run_workload(std::uint64_t seed) const {
     if (runs_chains) return run_chain_seed(seed, prints_trace);
@@ -46,6 +48,7 @@ struct Arguments {
       workload.follows_change_feed = true;
       return run_sql_seed(seed, prints_trace, workload);
     }
+    if (runs_waits) return run_sql_seed(seed, prints_trace, get_wait_workload(seed % 3 == 0));
     if (runs_mixed) return run_sql_seed(seed, prints_trace, get_mixed_workload());
     if (!runs_sql && !runs_locks) return run_seed(seed, prints_trace);
     return run_sql_seed(seed, prints_trace,
@@ -199,6 +202,7 @@ int main(int argc, char** argv) {
                "Run the SQL or the mixed workload, and follow its change feed");
   app.add_flag("--chains", arguments.runs_chains,
                "Run bursts of key-value transactions that share leaves, but rarely keys");
+  app.add_flag("--waits", arguments.runs_waits, "Send SQL that waits for row locks");
   app.add_flag("--trace", arguments.prints_trace,
                "Print every fault, message and transaction of one seed")
       ->excludes(seeds);

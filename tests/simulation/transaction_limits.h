@@ -15,7 +15,9 @@ inline TransactionLimits draw_transaction_limits(Random& random) {
           .max_deferred_write_bytes = random.draw_size(256, std::size_t{1} << 20U),
           .max_unconfirmed_statement_count = random.draw_size(1, 16),
           .min_early_loss_retry_count = random.draw_size(1, 4),
-          .confirmation_interval = random.draw_duration(1ms, 500ms)};
+          .confirmation_interval = random.draw_duration(1ms, 500ms),
+          .max_row_turn_count = random.draw_size(2, 4096),
+          .max_writer_row_turn_count = random.draw_size(8, 4096)};
 }
 
 }  // namespace quorate::simulation

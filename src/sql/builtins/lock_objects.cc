@@ -3,6 +3,8 @@
 #include "sql/context/session_context.h"
 #include "sql/system/catalog_listing.h"
 #include "sql/system/table_builder.h"
+#include "txn/waiting/row_waiter.h"
+#include "txn/waiting/wait_graph.h"
 
 // PostgreSQL's hash function, which libpg_query exports.
 extern "C" std::uint32_t hash_bytes(const unsigned char* bytes, int byte_count);
@@ -92,7 +94,32 @@ Result<std::vector<LockEntry>> list_locks(const StatementContext& statement_cont
       entries.push_back({queue[index], !is_blocked(queue[index], queue.first(index))});
     }
   }
+  const auto claims =
+      TRY(context.independent_runner->get_row_waiter().list_claims(/*is_contended_only=*/false));
+  for (const auto& [slot, claim, is_granted] : *claims) {
+    const LockRequest request{
+        .name = {.relation_id = claim.relation_id, .key = claim.row},
+        .mode = claim.mode <= RowMode::kShare ? LockMode::kShared : LockMode::kExclusive,
+        .owner = {.writer_epoch = {.slot = slot},
+                  .session_number = claim.owner,
+                  .process_id = claim.process_id}};
+    entries.push_back({request, is_granted});
+  }
   return entries;
+}
+
+Result<Value> list_blocking_pids(StatementContext& statement_context, Arguments arguments) {
+  auto& context = static_cast<SessionContext&>(statement_context);
+  TransactionRunner& runner = *context.independent_runner;
+  const auto claims = TRY(runner.get_row_waiter().list_claims(/*is_contended_only=*/true));
+  const WaitGraph graph(*claims, TRY(context.shared.writer.locks.list_queues(runner)));
+  std::vector<Value> process_ids;
+  const auto process_id = static_cast<std::int32_t>(arguments[0].get_integer());
+  for (const SessionId blocker :
+       graph.list_blockers({context.writer_slot, process_id}, /*includes_waiters=*/true)) {
+    process_ids.push_back(make_value(blocker.process_id));
+  }
+  return Value::from_array(std::move(process_ids));
 }
 
 void add_lock_table(SystemObjects& objects) {
@@ -155,6 +182,11 @@ void add_lock_objects(SystemObjects& objects) {
                         .argument_types = {{kText}},
                         .result_type = {kInt4},
                         .evaluate = hash_text});
+  objects.add_function({.name = "pg_blocking_pids",
+                        .argument_types = {{kInt4}},
+                        .result_type = {kInt4Array},
+                        .is_volatile = true,
+                        .evaluate = list_blocking_pids});
   add_lock_table(objects);
 }
 

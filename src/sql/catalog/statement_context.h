@@ -22,6 +22,8 @@
 
 namespace quorate {
 
+class RowWaiter;
+
 // Distinct from every other in the volume. Consecutive ones of a session are adjacent in key order.
 using UniqueId = std::array<char, 13>;
 
@@ -106,6 +108,8 @@ class StatementContext {
   }
 
   Transaction* transaction = nullptr;
+  // Null unless the transaction waits for its rows.
+  RowWaiter* row_waiter = nullptr;
   // The catalog that the statement was planned with.
   const Catalog* catalog = nullptr;
   EvaluationContext evaluation;

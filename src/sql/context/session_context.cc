@@ -5,6 +5,7 @@
 #include "sql/context/notification_listener.h"
 #include "sql/context/parallel_tasks.h"
 #include "sql/plan/privileges.h"
+#include "txn/waiting/row_waiter.h"
 
 namespace quorate {
 namespace {
@@ -139,6 +140,8 @@ void SessionContext::apply_role(const SettingValues& values) {
 
 Result<RowLockOutcome> SessionContext::try_lock_row(const TableSchema& table,
                                                     std::string_view row_key, ReadMode mode) {
+  if (row_waiter != nullptr && row_waiter->is_refused(table.get_clustered_index().tree, row_key))
+    return RowLockOutcome::kLockedByOther;
   return get_locks().try_lock_row(
       table, row_key, mode == ReadMode::kExclusive ? LockMode::kExclusive : LockMode::kShared);
 }

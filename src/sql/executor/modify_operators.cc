@@ -8,6 +8,7 @@
 #include "sql/executor/write_queue.h"
 #include "sql/table/referenced_keys.h"
 #include "sql/table/row_lookahead.h"
+#include "sql/table/row_turn_requests.h"
 
 namespace quorate::executor {
 namespace {
@@ -144,6 +145,8 @@ class UpsertOperator final : public Operator {
       // In PostgreSQL, DO NOTHING waits for a transaction that has changed the row.
       get_frame().context->transaction->record_row_lock(table_.get_clustered_index().tree,
                                                         old_row->key, RowLockKind::kShare);
+      request_row_turn(*get_frame().context, table_, table_.get_clustered_index(), old_row->key,
+                       RowMode::kShare, RowRequestKind::kTransient);
       return false;
     }
     return inserter_.write_row({});

@@ -6,6 +6,7 @@
 #include "sql/evaluator/evaluator.h"
 #include "sql/table/constraint_violation.h"
 #include "sql/table/row_format.h"
+#include "sql/table/row_turn_requests.h"
 
 namespace quorate::executor {
 namespace {
@@ -65,6 +66,11 @@ RowModifier::RowModifier(Frame& frame, WriteQueue& queue, const plan::Modify& mo
 }
 
 Result<bool> RowModifier::prepare_row(StoredRow old_row) {
+  // A new row that fails a check may pass it after the wait.
+  if (kind_ != Kind::kInsert) {
+    request_row_turn(*frame_.context, *modify_.table, modify_.table->get_clustered_index(),
+                     old_row.key, RowMode::kNoKeyUpdate);
+  }
   const std::span<const plan::Assignment> assignments = new_row_.assignments;
   is_row_moving_ = false;
   TRY(evaluate_assignments(frame_, assignments.first(generated_index_)));
@@ -146,6 +152,8 @@ Result<bool> RowModifier::fire_before_triggers(StoredRow old_row) {
 Result<void> RowModifier::lock_row(std::string_view row_key) {
   const TreeId tree = modify_.table->get_clustered_index().tree;
   frame_.context->transaction->record_row_lock(tree, row_key, RowLockKind::kUpdate);
+  request_row_turn(*frame_.context, *modify_.table, modify_.table->get_clustered_index(), row_key,
+                   RowMode::kNoKeyUpdate);
   TRY(frame_.context->transaction->get(tree, row_key, ReadMode::kExclusive));
   return {};
 }

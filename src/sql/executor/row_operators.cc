@@ -7,6 +7,7 @@
 #include "sql/executor/write_queue.h"
 #include "sql/plan/partition_tree.h"
 #include "sql/table/referenced_keys.h"
+#include "sql/table/row_turn_requests.h"
 #include "txn/conflict_error.h"
 
 namespace quorate::executor {
@@ -156,6 +157,7 @@ class LockOperator final : public Operator {
             table->get_clustered_index().tree, table->id,
             locked.lock.is_key_share ? std::nullopt : std::optional(key)));
       }
+      if (get_frame().context->row_waiter != nullptr) TRY(request_turn(*table, locked.lock, key));
       if (locked.lock.locks_keys) TRY(lock_referenced_keys(*get_frame().context, *table, key));
       if (std::vector<LockedRow>* rows = get_frame().context->statement->locked_rows) {
         rows->push_back({table->get_clustered_index().tree, std::string(key)});
@@ -180,6 +182,21 @@ class LockOperator final : public Operator {
   [[nodiscard]] plan::LocatedRow locate_row(const plan::LockedTable& locked) const {
     return plan::locate_row(*locked.table, locked.partitions.get(),
                             get_frame().slots[locked.key_slot].get_string());
+  }
+
+  Result<void> request_turn(const TableSchema& table, const RowLock& lock, std::string_view key) {
+    StatementContext& context = *get_frame().context;
+    const IndexSchema& index = table.get_clustered_index();
+    RowMode mode = lock.is_key_share ? RowMode::kKeyShare : RowMode::kShare;
+    if (lock.mode == ReadMode::kExclusive)
+      mode = lock.locks_keys ? RowMode::kUpdate : RowMode::kNoKeyUpdate;
+    request_row_turn(context, table, index, key, mode,
+                     lock.policy == RowLockPolicy::kOptimistic ? RowRequestKind::kHeld
+                                                               : RowRequestKind::kConditional);
+    // Only this read is validated as if there were no turn, because the row's value may change.
+    if (mode == RowMode::kKeyShare)
+      TRY(context.transaction->contains(index.tree, key, ReadMode::kValidated));
+    return {};
   }
 
   [[nodiscard]] std::size_t get_change_count() const {

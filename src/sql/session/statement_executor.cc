@@ -296,10 +296,19 @@ Result<CommandTag> StatementExecutor::start_query(
   }
   portal.columns = get_result_columns(cached_plan->plan);
   ReplayLog& replay_log = context_.transaction_state.replay_log;
-  TRY(portal.rows.open(context_, cached_plan, parameters,
-                       context_.statement->is_running_plan
-                           ? nullptr
-                           : replay_log.record_query(context_, statement, plan, parameters)));
+  if (transactions_.may_use_rows(*cached_plan)) [[unlikely]] {
+    TRY(transactions_.run_waiting_statement(cached_plan.get(), [&]() -> Result<void> {
+      Result<void> result = portal.rows.open(context_, cached_plan, parameters, /*digest=*/nullptr);
+      if (result) result = portal.rows.hold_remaining_rows();
+      if (!result) portal.rows.close();
+      return result;
+    }));
+  } else {
+    TRY(portal.rows.open(context_, cached_plan, parameters,
+                         context_.statement->is_running_plan
+                             ? nullptr
+                             : replay_log.record_query(context_, statement, plan, parameters)));
+  }
   // A client that is told that nothing matched may never send the commit that would confirm it.
   if (plan.command != QueryCommand::kSelect && portal.rows.get_changed_row_count() == 0) {
     TRY(context_.transaction->confirm_statement());
@@ -333,10 +342,13 @@ Result<CommandTag> StatementExecutor::execute_copy(const ast::CopyStatement& sta
   TRY(transactions_.record_plan(*plan.query));
   // The plan points into the catalog, which a nested statement can replace.
   const std::shared_ptr<const Catalog> catalog = context_.get_catalog();
-  TRY(run_modifying_statement(context_, [&]() -> Result<void> {
-    tag.fixed_count = TRY(execute_copy_to(plan, context_, context_.sink.get_copy_channel()));
-    return {};
-  }));
+  const auto copy_rows = [&] {
+    return run_modifying_statement(context_, [&]() -> Result<void> {
+      tag.fixed_count = TRY(execute_copy_to(plan, context_, context_.sink.get_copy_channel()));
+      return {};
+    });
+  };
+  TRY(transactions_.run_unrepeatable_statement(copy_rows));
   return tag;
 }
 
@@ -363,9 +375,11 @@ Result<std::uint64_t> StatementExecutor::execute_copy_in(const ast::CopyStatemen
       return make_error(ErrorCode::kSerializationFailure,
                         "could not serialize access due to a change of the columns during COPY");
     }
-    return run_modifying_statement(context_, [&]() -> Result<void> {
-      row_count = TRY(execute_copy_from(plan, context_, input));
-      return {};
+    return transactions_.run_unrepeatable_statement([&] {
+      return run_modifying_statement(context_, [&]() -> Result<void> {
+        row_count = TRY(execute_copy_from(plan, context_, input));
+        return {};
+      });
     });
   };
   const auto check_for_interrupt = [&] { return context_.check_session_interrupt(); };

@@ -20,6 +20,7 @@
 #include "sql/session/replay.h"
 #include "txn/conflict_error.h"
 #include "txn/internal_trees.h"
+#include "txn/waiting/waiting_statement.h"
 
 namespace quorate {
 namespace {
@@ -154,6 +155,9 @@ Result<void> TransactionController::take_snapshot(bool is_strong) {
     options.is_replayed = true;
     if (!options.continues_transaction) state_.replay_log.start_recording();
   }
+  choose_conflict_policy(options);
+  // Each of its statements is then strong.
+  options.is_strong &= !options.waits_for_rows || !options.is_read_committed;
   state_.release_count_at_start = context_.shared.outcomes.get_release_count();
   interactive_transaction_ = TRY(context_.runner->begin(options));
   if (Result<void> result = attach_transaction(*interactive_transaction_); !result) {
@@ -166,8 +170,10 @@ Result<void> TransactionController::take_snapshot(bool is_strong) {
   return {};
 }
 
-Result<void> TransactionController::begin_statement(StatementKind kind) {
+Result<void> TransactionController::begin_statement(StatementKind kind, bool is_repeatable) {
   TRY(acquire_snapshot());
+  if (context_.row_waiter != nullptr)
+    WaitingStatement::announce_statement(*context_.transaction, is_repeatable);
   // The caller rejects the write, which must not end the renewal of snapshots.
   if (context_.settings.is_read_only()) kind = StatementKind::kRead;
   TRY(renew_snapshot(kind));
@@ -189,14 +195,22 @@ Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(PreparedS
          (kind != StatementKind::kRead && plan->plan->uses_snapshot()))) {
       TRY(require_current_data());
     }
-    TRY(begin_statement(plan->kind));
+    TRY(begin_statement(plan->kind, confirms_after_execution(*plan)));
     if (context_.catalog != plan->catalog.get())
       plan = TRY(statement.get_current_plan(context_, may_change_columns));
   }
   if (state_.execution.has_postponed_turn) TRY(context_.runner->renew_turn());
-  if (std::exchange(state_.execution.has_postponed_turn, false) ||
-      (plan->kind == StatementKind::kLocking && is_interactive() &&
-       skips_locked_rows(*plan->plan))) {
+  if (context_.row_waiter != nullptr && is_interactive() && get_options().is_read_committed) {
+    state_.execution.has_postponed_turn = false;
+    if (follows_write && plan->plan->uses_snapshot()) {
+      TRY(portals_.buffer_running_portals());
+      context_.used_trees.retain_snapshot(*context_.transaction);
+      TRY(context_.transaction->begin_query(
+          {.fingerprint = plan->fingerprint, .may_move = may_move_snapshot()}));
+    }
+  } else if (std::exchange(state_.execution.has_postponed_turn, false) ||
+             (plan->kind == StatementKind::kLocking && is_interactive() &&
+              skips_locked_rows(*plan->plan))) {
     TRY(context_.runner->reserve_search(*context_.transaction, plan->fingerprint));
     context_.used_trees.retain_snapshot(*context_.transaction);
     if (!TRY(context_.transaction->advance_snapshot(may_move_snapshot())))
@@ -369,19 +383,27 @@ Result<void> TransactionController::run_one_shot(absl::FunctionRef<Result<void>(
     if (state_.id && !context_.shared.outcomes.is_current(*state_.id)) state_.id.reset();
     const absl::Cleanup detach = [&] { detach_transaction(); };
     TRY(attach_transaction(transaction));
-    TRY(body());
-    return prepare_commit();
+    if (context_.row_waiter != nullptr) context_.row_waiter->discard_requests();
+    TRY(require_row_turns(body()));
+    return require_row_turns(prepare_commit());
   };
   state_.release_count_at_start = context_.shared.outcomes.get_release_count();
   TransactionOptions options = get_options();
   options.continues_transaction = kind == ExecutionKind::kReplay;
-  // The runner handles its own restarts, and returns those of handle_new_lock.
-  const auto run_body = [&] {
-    Result<void> result;
-    do {
-      result = context_.runner->run_one_shot(options, execute_body);
-    } while (!result && result.error()->code == kRestartRequested);
-    return result;
+  // A replay is not in wait mode, whatever a later SET says.
+  if (kind != ExecutionKind::kReplay) choose_conflict_policy(options);
+  if (options.waits_for_rows) {
+    context_.row_waiter->begin_statement();
+    // Its reads are confirmed (W10).
+    options.is_strong = false;
+  }
+  // The runner handles its own restarts, and returns those for a lock or a row turn.
+  const auto run_body = [&]() -> Result<void> {
+    for (std::uint8_t claim_count = 0;;) {
+      Result<void> result = context_.runner->run_one_shot(options, execute_body);
+      if (result || result.error()->code != kRestartRequested) return result;
+      TRY(acquire_one_shot_turns(claim_count));
+    }
   };
   Result<void> result = run_body();
   // The runner does not know of an outdated sequence, or of an id that has ended with its epoch.
@@ -394,10 +416,13 @@ Result<void> TransactionController::run_one_shot(absl::FunctionRef<Result<void>(
     options.is_strong = true;
     result = run_body();
   }
+  if (options.waits_for_rows) context_.row_waiter->end_transaction();
   return finish_commit(std::move(result));
 }
 
 void TransactionController::apply_schema_change(DdlResult result) {
+  // A schema change conflicts by page, so turns could not prevent its loss.
+  if (context_.row_waiter != nullptr) context_.row_waiter->stop_requests();
   context_.set_catalog(std::move(result.catalog));
   std::ranges::copy(result.unlocked_table_ids,
                     std::back_inserter(state_.execution.unlocked_table_ids));
@@ -559,7 +584,7 @@ Result<void> TransactionController::check_deferred_constraints(bool is_commit) {
   // In PostgreSQL, these checks have a snapshot of their own, as a further statement would.
   if (is_interactive() && get_options().is_read_committed && !renews_snapshot())
     TRY(renew_snapshot(StatementKind::kRead));
-  return run_deferred_checks(context_, is_commit);
+  return run_waiting_statement(nullptr, [&] { return run_deferred_checks(context_, is_commit); });
 }
 
 Result<void> TransactionController::prepare_commit() {
@@ -696,6 +721,7 @@ void TransactionController::discard_transaction() {
   if (is_interactive() && state_.has_lost) context_.runner->record_loss(*interactive_transaction_);
   interactive_transaction_.reset();
   context_.runner->release_turn();
+  if (RowWaiter* waiter = std::exchange(context_.row_waiter, nullptr)) waiter->end_transaction();
   release_leases(TransactionOutcome::kAborted);
 }
 

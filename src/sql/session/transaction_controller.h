@@ -47,7 +47,8 @@ class TransactionController {
   Result<void> import_snapshot(std::shared_ptr<const OpenSnapshot> snapshot);
 
   // Acquires a snapshot for one statement. Under READ COMMITTED, that may replace the catalog.
-  Result<void> begin_statement(StatementKind kind);
+  // For is_repeatable, see WaitingStatement::announce_statement.
+  Result<void> begin_statement(StatementKind kind, bool is_repeatable = false);
   // Replaces begin_statement for a LOCK TABLE that reads the rows.
   Result<void> begin_table_lock();
 
@@ -62,6 +63,15 @@ class TransactionController {
 
   // Call before plan is executed. begin_query calls this.
   Result<void> record_plan(const Plan& plan);
+
+  // Returns whether plan has to be executed by run_waiting_statement.
+  [[nodiscard]] bool may_use_rows(const CachedPlan& plan) const;
+  // Calls execute, which must leave no scan open. Under quorate.on_conflict = wait, then waits for
+  // the rows that it has used, and undoes and repeats it if they have changed. plan may be null.
+  Result<void> run_waiting_statement(const CachedPlan* plan,
+                                     absl::FunctionRef<Result<void>()> execute);
+  // The same, but fails with kSerializationFailure instead of a repetition.
+  Result<void> run_unrepeatable_statement(absl::FunctionRef<Result<void>()> execute);
 
   // Returns whether the next statement gets a snapshot of its own.
   [[nodiscard]] bool renews_snapshot() const;
@@ -112,6 +122,14 @@ class TransactionController {
   [[nodiscard]] TransactionOptions get_options() const;
   // Returns whether no earlier or enclosing statement will read again.
   [[nodiscard]] bool may_move_snapshot() const;
+  void choose_conflict_policy(TransactionOptions& options);
+  [[nodiscard]] bool confirms_after_execution(const CachedPlan& plan) const;
+  Result<void> run_until_confirmed(absl::FunctionRef<Result<void>()> execute, bool may_repeat,
+                                   bool repeats_after_conflict);
+  // Returns result, which is that of a one-shot execution, or a restart if it lacks a row turn.
+  Result<void> require_row_turns(Result<void> result) const;
+  // Call after such a restart. claim_count starts at zero.
+  Result<void> acquire_one_shot_turns(std::uint8_t& claim_count);
   Result<void> take_snapshot(bool is_strong);
   Result<void> renew_snapshot(StatementKind kind);
   // Loads the catalog of a renewed snapshot. ROLLBACK TO can continue the transaction after a

@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "sql/context/notification_listener.h"
+#include "txn/waiting/row_waiter.h"
 
 namespace quorate {
 namespace {
@@ -91,9 +92,12 @@ struct LockEntry {
   void save_state(SessionParts parts) {
     const SessionLocks* const locks = parts.context.find_locks();
     lock_count = locks == nullptr ? 0 : locks->get_transaction_lock_count();
+    const RowWaiter* const waiter = parts.context.row_waiter;
+    turn_count = waiter == nullptr ? 0 : waiter->get_turn_count();
   }
   void roll_back(SessionParts parts) const {
     if (SessionLocks* locks = parts.context.find_locks()) locks->roll_back_to(lock_count);
+    if (RowWaiter* waiter = parts.context.row_waiter) waiter->roll_back_to(turn_count);
   }
   static void reset_execution(SessionParts parts) {
     if (SessionLocks* locks = parts.context.find_locks()) locks->discard_execution();
@@ -102,6 +106,7 @@ struct LockEntry {
   static void discard_requests(SessionParts parts) { reset_execution(parts); }
 
   std::size_t lock_count = 0;
+  std::size_t turn_count = 0;
 };
 
 // The notifications themselves start empty in each execution.
@@ -201,14 +206,18 @@ void UndoLog::roll_back_to(std::size_t savepoint_index) {
 }
 
 Result<void> UndoLog::release_savepoint(std::size_t savepoint_index) {
-  const auto& entries = marks_[savepoint_index].entries;
-  SessionContext& context = parts_.context;
-  if (context.transaction != nullptr) {
-    context.transaction->release_savepoint(std::get<WriteEntry>(entries).savepoint_id);
-  }
-  TRY(context.settings.restore_access_mode(std::get<SettingEntry>(entries).settings));
-  truncate_savepoints(savepoint_index - 1);
+  TRY(parts_.context.settings.restore_access_mode(
+      std::get<SettingEntry>(marks_[savepoint_index].entries).settings));
+  forget_savepoint(savepoint_index);
   return {};
+}
+
+void UndoLog::forget_savepoint(std::size_t savepoint_index) {
+  if (Transaction* const transaction = parts_.context.transaction) {
+    transaction->release_savepoint(
+        std::get<WriteEntry>(marks_[savepoint_index].entries).savepoint_id);
+  }
+  truncate_savepoints(savepoint_index - 1);
 }
 
 void UndoLog::release_recent_locks() {

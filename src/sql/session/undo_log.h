@@ -34,6 +34,8 @@ class UndoLog {
   void roll_back_to(std::size_t savepoint_index);
   // Forgets the savepoint and the later ones.
   Result<void> release_savepoint(std::size_t savepoint_index);
+  // The same for one that only the server has used, which leaves the access mode as it is.
+  void forget_savepoint(std::size_t savepoint_index);
   // Releases the locks that the transaction has acquired since its last savepoint.
   void release_recent_locks();
   // Call if the transaction, which has written nothing, has a new Transaction or committed catalog.

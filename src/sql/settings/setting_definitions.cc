@@ -223,8 +223,9 @@ Result<std::string> store_read_consistency(std::string_view text, SettingValues&
 }
 
 Result<std::string> store_conflict_policy(std::string_view text, SettingValues& values) {
-  std::string choice = TRY(parse_choice(text, {"error", "replay"}));
+  std::string choice = TRY(parse_choice(text, {"error", "replay", "wait"}));
   values.replays_on_conflict = choice == "replay";
+  values.waits_on_conflict = choice == "wait";
   return choice;
 }
 

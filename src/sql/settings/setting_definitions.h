@@ -49,6 +49,10 @@ struct SettingValues {
   bool has_default_search_path = false;
   bool is_strong = false;
   bool replays_on_conflict = false;
+  bool waits_on_conflict = false;
+  // Otherwise default_isolation and is_strong follow waits_on_conflict.
+  bool has_chosen_isolation = false;
+  bool has_chosen_consistency = false;
   bool waits_for_remote_apply = false;
   std::uint32_t max_retries = 0;
   IsolationLevel default_isolation = IsolationLevel::kRepeatableRead;

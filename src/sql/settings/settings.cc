@@ -23,6 +23,23 @@ bool is_custom_name(std::string_view lower_case_name) {
          !lower_case_name.starts_with("quorate.");
 }
 
+constexpr std::string_view kIsolationName = "default_transaction_isolation";
+constexpr std::string_view kConsistencyName = "quorate.read_consistency";
+
+// A session that waits for rows expects PostgreSQL's defaults.
+void derive_defaults(SettingValues& values) {
+  const bool waits = values.waits_on_conflict;
+  if (!values.has_chosen_isolation) {
+    values.default_isolation =
+        waits ? IsolationLevel::kReadCommitted : IsolationLevel::kRepeatableRead;
+    values.texts[std::string(kIsolationName)] = waits ? "read committed" : "repeatable read";
+  }
+  if (!values.has_chosen_consistency) {
+    values.is_strong = waits;
+    values.texts[std::string(kConsistencyName)] = waits ? "strong" : "session";
+  }
+}
+
 Result<void> store_value(std::string_view name, std::string_view text, SettingValues& values) {
   const SettingDefinition* definition = find_setting_definition(name);
   if (definition == nullptr) {
@@ -41,6 +58,9 @@ Result<void> store_value(std::string_view name, std::string_view text, SettingVa
                       definition->name, text, canonical_text.error()->message);
   }
   values.texts.insert_or_assign(std::string(definition->name), *canonical_text);
+  values.has_chosen_isolation |= definition->name == kIsolationName;
+  values.has_chosen_consistency |= definition->name == kConsistencyName;
+  derive_defaults(values);
   return {};
 }
 
@@ -122,7 +142,9 @@ Result<std::vector<Error>> Settings::initialize(
     values->date_order = DateOrder::kDefault;
   }
   if (!latest_initial_values || latest_initial_values->texts != values->texts ||
-      latest_initial_values->date_order != values->date_order) {
+      latest_initial_values->date_order != values->date_order ||
+      latest_initial_values->has_chosen_isolation != values->has_chosen_isolation ||
+      latest_initial_values->has_chosen_consistency != values->has_chosen_consistency) {
     latest_initial_values = std::move(values);
   }
   initial_ = committed_ = latest_initial_values;
@@ -169,6 +191,13 @@ Result<void> Settings::set_value(std::string_view name, std::optional<std::strin
     // The text does not distinguish DateOrder::kDefault.
     if (!text && find_setting_definition(name) == find_setting_definition("DateStyle")) {
       copy->date_order = initial_->date_order;
+    }
+    if (const SettingDefinition* definition = text ? nullptr : find_setting_definition(name)) {
+      if (definition->name == kIsolationName)
+        copy->has_chosen_isolation = initial_->has_chosen_isolation;
+      if (definition->name == kConsistencyName)
+        copy->has_chosen_consistency = initial_->has_chosen_consistency;
+      derive_defaults(*copy);
     }
     return copy;
   };

@@ -5,6 +5,7 @@
 #include "sql/catalog/object_names.h"
 #include "sql/table/constraint_violation.h"
 #include "sql/table/index_key.h"
+#include "sql/table/row_turn_requests.h"
 #include "types/comparison.h"
 #include "types/storage_encoding.h"
 
@@ -111,6 +112,8 @@ Result<bool> has_parent_row(StatementContext& context, const ForeignKey& foreign
   const std::string encoded_key = encode_parent_key({parent, index}, key);
   if (mode >= ReadMode::kValidated) {
     context.transaction->record_row_lock(index->tree, encoded_key, RowLockKind::kKeyShare);
+    request_row_turn(context, *parent, *index, encoded_key,
+                     mode == ReadMode::kExclusive ? RowMode::kNoKeyUpdate : RowMode::kKeyShare);
   }
   return context.transaction->contains(index->tree, encoded_key, mode);
 }
@@ -199,9 +202,11 @@ Result<void> record_parent_change(StatementContext& context,
       event.kind = Kind::kParentUpdate;
       event.new_key = select_values(new_row, column_indexes);
     }
-    if (std::exchange(invalidated_index, index) != index)
-      TRY(context.transaction->lock_key(index->tree,
-                                        encode_parent_key({parent, index}, event.key)));
+    if (std::exchange(invalidated_index, index) != index) {
+      const std::string key = encode_parent_key({parent, index}, event.key);
+      request_row_turn(context, *parent, *index, key, RowMode::kUpdate);
+      TRY(context.transaction->lock_key(index->tree, key));
+    }
     TRY(context.foreign_key_events.add_event(context, std::move(event)));
   }
   return {};

@@ -2,6 +2,7 @@
 
 #include "sql/table/index_key.h"
 #include "sql/table/row_decoder.h"
+#include "sql/table/row_turn_requests.h"
 
 namespace quorate {
 namespace {
@@ -27,6 +28,7 @@ Result<void> lock_referenced_keys(StatementContext& context, const TableSchema& 
       const bool has_null = !row || encode_key_columns(table, index, *row, key);
       if (has_null) continue;
     }
+    request_row_turn(context, table, index, key, RowMode::kUpdate);
     TRY(context.transaction->lock_key(index.tree, key));
   }
   return {};

@@ -11,6 +11,7 @@
 #include "sql/table/overflow.h"
 #include "sql/table/referenced_keys.h"
 #include "sql/table/row_format.h"
+#include "sql/table/row_turn_requests.h"
 #include "sql/table/statement_snapshot.h"
 
 namespace quorate {
@@ -64,6 +65,17 @@ void record_duplicate_key(StatementContext& context, const TableSchema& table,
                           std::string_view row_key) {
   context.transaction->record_row_lock(table.get_clustered_index().tree, row_key,
                                        RowLockKind::kShare);
+}
+
+// Likewise, for the row to which the entry of key in a secondary index belongs.
+Result<void> request_duplicate_row_turn(StatementContext& context, const TableSchema& table,
+                                        const IndexSchema& index, std::string_view key) {
+  if (context.row_waiter == nullptr) return {};
+  if (const auto row_key = TRY(context.transaction->get(index.tree, key, ReadMode::kSnapshot))) {
+    request_row_turn(context, table, table.get_clustered_index(), *row_key, RowMode::kShare,
+                     RowRequestKind::kTransient);
+  }
+  return {};
 }
 
 // Consumes one field of an old row, and frees its overflow value.
@@ -200,6 +212,7 @@ Result<void> TableWriter::update_row(StatementContext& context, StoredRow old_ro
     row_key_.assign(old_row.key);
   }
   if (updates_row_key_ && row_key_ != old_row.key) {
+    request_row_turn(context, *table_, clustered_index, old_row.key, RowMode::kUpdate);
     TRY(context.transaction->erase(clustered_index.tree, old_row.key));
     TRY(insert_encoded_row(context, new_values_));
   } else {
@@ -228,6 +241,7 @@ Result<void> TableWriter::update_row(StatementContext& context, StoredRow old_ro
 }
 
 Result<void> TableWriter::delete_row(StatementContext& context, StoredRow old_row) {
+  request_row_turn(context, *table_, table_->get_clustered_index(), old_row.key, RowMode::kUpdate);
   TRY(begin_change(context, old_row));
   if (table_->indexes.size() > 1 || !referencing_keys_.empty()) {
     TRY(key_decoder_.decode_row(context, old_row, old_values_));
@@ -246,6 +260,8 @@ Result<void> TableWriter::begin_change(StatementContext& context, StoredRow old_
   context.used_trees.record_write(*table_);
   context.transaction->record_row_lock(table_->get_clustered_index().tree, old_row.key,
                                        RowLockKind::kUpdate);
+  request_row_turn(context, *table_, table_->get_clustered_index(), old_row.key,
+                   RowMode::kNoKeyUpdate);
   for (auto* snapshot = context.active_snapshot; snapshot != nullptr;
        snapshot = snapshot->enclosing) {
     if (ChangedRows* rows = snapshot->find_recorder(context, *table_))
@@ -347,8 +363,10 @@ Result<void> TableWriter::insert_encoded_row(StatementContext& context,
   const IndexSchema& index = table_->get_clustered_index();
   Transaction& transaction = *context.transaction;
   const bool is_generated = has_generated_key_ || has_key_from_sequence(context, *table_, row);
-  if (!is_generated)
+  if (!is_generated) {
     transaction.record_row_lock(index.tree, row_key_, RowLockKind::kExplicitInsert);
+    request_row_turn(context, *table_, index, row_key_, RowMode::kNoKeyUpdate);
+  }
   if (TRY(is_generated || has_key_generator_
               ? transaction.insert_generated(index.tree, row_key_, row_value_)
               : transaction.insert(index.tree, row_key_, row_value_))) {
@@ -364,11 +382,15 @@ Result<void> TableWriter::add_to_index(StatementContext& context, const IndexSch
   if (!index.is_maintained) return {};
   const std::optional<std::string_view> value =
       TRY(get_encoder(index).encode_entry(context, row, row_key_, index_key_));
+  // Only the entry of a unique key without NULL has a value.
+  if (value && !value->empty())
+    request_row_turn(context, *table_, index, index_key_, RowMode::kNoKeyUpdate);
   if (!value ||
       TRY(index.is_readable ? insert_index_entry(context, index, index_key_, *value)
                             : replace_index_entry(context, *table_, index, {index_key_, *value}))) {
     return {};
   }
+  TRY(request_duplicate_row_turn(context, *table_, index, index_key_));
   record_duplicate_key(context, *table_, row_key_);
   return make_unique_violation(context, *table_, index,
                                TRY(get_encoder(index).describe_key(context, row)));
@@ -381,6 +403,7 @@ Result<void> TableWriter::remove_from_index(StatementContext& context, const Ind
       TRY(get_encoder(index).encode_entry(context, old_values_, row_key, old_index_key_));
   if (value && index.is_unique()) {
     context.transaction->record_row_lock(index.tree, old_index_key_, RowLockKind::kUniqueErase);
+    request_row_turn(context, *table_, index, old_index_key_, RowMode::kUpdate);
   }
   if (!value) return {};
   if (index.is_readable) return delete_index_entry(context, index, old_index_key_);
@@ -398,6 +421,10 @@ Result<void> TableWriter::update_index(StatementContext& context, const IndexSch
     TRY(get_encoder(index).encode_key(context, new_values_, index_key_));
     if (old_index_key_ == index_key_) return {};
   }
+  // PostgreSQL takes this lock for each key that a foreign key could refer to.
+  if (index.is_unique() && !index.has_expressions())
+    request_row_turn(context, *table_, table_->get_clustered_index(), old_row_key,
+                     RowMode::kUpdate);
   TRY(remove_from_index(context, index, old_row_key));
   return add_to_index(context, index, new_values_);
 }

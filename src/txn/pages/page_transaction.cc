@@ -560,6 +560,7 @@ Result<PreparedAttempt> PageTransaction::prepare_attempt() {
                       write_set.get_redo_bytes(), kMaxRedoBytes);
   }
   write_set.start = start_;
+  write_set.has_row_turns = has_row_turns_;
   write_set.has_spilled = spiller_.has_spilled();
   write_set.has_change_record = prepared.lane != nullptr;
   write_set.is_hidden = is_hidden_ || !write_set.altered_trees.empty();

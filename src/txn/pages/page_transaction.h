@@ -178,6 +178,9 @@ class PageTransaction final : public Transaction, private PageSource {
   // Keeps other transactions from reading this one's pages while it is undecided.
   void hide_until_committed() { is_hidden_ = true; }
 
+  // See WriteSet::has_row_turns.
+  void declare_row_turns() { has_row_turns_ = true; }
+
   // Makes reads see the snapshot's version of each page that has one. Nothing may be written
   // meanwhile.
   void set_writes_hidden(bool is_hidden) {
@@ -329,6 +332,7 @@ class PageTransaction final : public Transaction, private PageSource {
   bool unlocks_at_yield_ = false;
   bool has_yielded_ = false;
   bool is_hidden_ = false;
+  bool has_row_turns_ = false;
   bool hides_writes_ = false;
 };
 

@@ -139,6 +139,9 @@ class ReadView final : public TreeReader {
   // Acts like the read of a changed page, if any page may have changed.
   Result<void> check_for_changes();
 
+  [[nodiscard]] bool sees_undecided_leaves() const {
+    return visibility_ == Visibility::kUndecidedLeaves;
+  }
   // The undecided versions that the view has read.
   [[nodiscard]] const Predecessors& get_predecessors() const { return predecessors_; }
 

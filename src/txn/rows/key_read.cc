@@ -2,6 +2,7 @@
 
 #include "btree/range_comparison.h"
 #include "btree/search.h"
+#include "txn/locks/shared_row_locks.h"
 #include "txn/sharded_trees.h"
 
 namespace quorate {
@@ -49,6 +50,11 @@ Result<std::optional<std::string>> KeyRead::find_changed_key(ReadView& view, Rea
   if (existed && is_key_check() &&
       after.page.image->get_stamp(after.index)
           .is_key_locked_since(before.page.image->get_stamp(before.index))) {
+    return key;
+  }
+  if (existed && on_leaf_conflict == LeafConflict::kCompareStamp &&
+      has_conflicting_use(before.page.image->get_stamp(before.index),
+                          after.page.image->get_stamp(after.index), mode)) {
     return key;
   }
   if (existed && kind != Kind::kPresence &&

@@ -25,7 +25,13 @@ struct KeyRead {
   };
 
   // What follows if a concurrent transaction has written another row of its leaf.
-  enum class LeafConflict : std::uint8_t { kIgnore, kFail, kMoveToNewLeaf, kIsolate };
+  enum class LeafConflict : std::uint8_t {
+    kIgnore,
+    kFail,
+    kMoveToNewLeaf,
+    kIsolate,
+    kCompareStamp
+  };
 
   TreeId tree = PageId::kNone;
   Kind kind = Kind::kValue;
@@ -37,6 +43,8 @@ struct KeyRead {
   bool is_validated_search = false;
   // It is a kSnapshot read that the commit does not validate. See plain_reads.h.
   bool is_plain = false;
+  // The commit validates it only against the transactions that had no row turns (Q4).
+  bool is_protected = false;
   // Another transaction has written its leaf between the first write of this one and this read.
   // leaves then has the version of that first write.
   bool follows_leaf_change = false;
@@ -53,6 +61,14 @@ struct KeyRead {
   // Returns whether it loses only to a lock or deletion of its key, as a foreign key check does.
   [[nodiscard]] bool is_key_check() const {
     return mode == ReadMode::kValidated && kind == Kind::kPresence;
+  }
+
+  // Replaces any other check of the read by that of is_protected.
+  void protect() {
+    mode = std::min(mode, ReadMode::kSnapshot);
+    on_leaf_conflict = LeafConflict::kIgnore;
+    is_validated_search = false;
+    is_plain = is_protected = true;
   }
 
   [[nodiscard]] bool has_same_leaves(ReadView& later_view) const;

@@ -77,6 +77,13 @@ void ReadLog::drop_reads() {
   end_read();
 }
 
+void ReadLog::truncate_reads(std::uint64_t number) {
+  for (; get_next_number() > number; reads_.pop_back()) {
+    leaf_count_ -= std::min(leaf_count_, reads_.back().leaves.size());
+  }
+  end_read();
+}
+
 void ReadLog::handle_leaf(const LeafRead& read) {
   if (!current_number_) return;
   auto& leaves = get_reads_from(*current_number_).front().leaves;

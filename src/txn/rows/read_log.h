@@ -36,6 +36,8 @@ class ReadLog final : public PageTransaction::LeafObserver {
   void end_read() { current_number_.reset(); }
 
   void drop_reads();
+  // Forgets the reads from number on, of which none may have been dropped or still be open.
+  void truncate_reads(std::uint64_t number);
 
  private:
   class LoggingCursor;

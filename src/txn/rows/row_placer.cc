@@ -8,6 +8,7 @@
 #include "btree/split.h"
 #include "txn/conflict_error.h"
 #include "txn/internal_trees.h"
+#include "txn/waiting/protected_reads.h"
 
 namespace quorate {
 namespace {
@@ -27,7 +28,8 @@ bool writes_leaf(const KeyRead& read, const RowBuffer& writes) {
 
 // Returns whether the transaction can lose on the leaves of read.
 bool is_checked(const KeyRead& read) {
-  return read.on_leaf_conflict == kFail ||
+  return read.on_leaf_conflict == kFail || read.on_leaf_conflict == kCompareStamp ||
+         read.is_protected ||
          (read.mode == ReadMode::kValidated && read.kind != KeyRead::Kind::kPresence);
 }
 
@@ -44,7 +46,7 @@ Result<void> isolate_row(const KeyRead& read, PageTransaction& target) {
 bool RowPlacer::is_atomic() const {
   std::size_t operation_count = writes_.size();
   for (const KeyRead& read : transaction_.get_reads()) {
-    if (read.is_plain && !transaction_.get_options().is_replayed) continue;
+    if (read.is_plain && !read.is_protected && !transaction_.get_options().is_replayed) continue;
     operation_count += read.leaves.size() > 1 ? read.leaves.size() * kOperationsPerLeaf : 1;
   }
   return operation_count <= services_.limits.max_atomic_operation_count;
@@ -134,6 +136,7 @@ Result<void> RowPlacer::check_reads(PageTransaction& target, bool requires_same_
   const bool omits_leaf_check = has_unchecked_leaf(target.get_view());
   const bool compares_all_reads = requires_same_reads || (omits_leaf_check && is_replayed);
   for (const KeyRead& read : reads) {
+    if (read.is_protected) TRY(check_protected_read(read, target));
     if (read.mode < ReadMode::kSnapshot) continue;
     // Derived writes depend only on point reads. A range may cover the rows of other lock holders.
     const bool may_locate_entry =
@@ -144,6 +147,16 @@ Result<void> RowPlacer::check_reads(PageTransaction& target, bool requires_same_
   return check_searches(target,
                         transaction_.validates_first_statement() ||
                             (requires_same_reads && !transaction_.get_options().is_read_committed));
+}
+
+Result<void> RowPlacer::check_protected_read(const KeyRead& read, PageTransaction& target) {
+  TRY(check_schema(read.tree));
+  if (const std::optional<PageId> leaf =
+          TRY(find_optimistic_change(services_.writer, read, view_, target.get_view(), target))) {
+    PROBE("row_turns.optimistic_change");
+    return record_conflict(read.tree, *leaf);
+  }
+  return repeats_reads_ ? read.validate_in(target) : Result<void>();
 }
 
 Result<void> RowPlacer::check_searches(PageTransaction& target, bool checks_all) {

@@ -73,6 +73,7 @@ class RowPlacer {
   void record_reads(Rebaser& rebaser) const;
   Result<void> check_reads(PageTransaction& target, bool requires_same_reads);
   Result<void> check_searches(PageTransaction& target, bool checks_all);
+  Result<void> check_protected_read(const KeyRead& read, PageTransaction& target);
   Result<void> check_schema(TreeId tree);
   Result<void> check_leaves(const KeyRead& read, ReadView& new_view);
   Result<void> check_stamp(const KeyRead& read, PageTransaction& target);

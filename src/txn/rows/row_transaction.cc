@@ -46,12 +46,13 @@ void RowTransaction::set_snapshot(OpenSnapshot start, bool is_strong) {
 }
 
 Result<void> RowTransaction::renew_snapshot() {
-  TRY(fiber_.synchronize());
+  const bool is_strong = !waiting_.is_repeatable;
+  if (is_strong) TRY(fiber_.synchronize());
   OpenSnapshot start = TRY(fiber_.open_snapshot(options_.includes_pending_commits));
   PROBE("txn.renewed_snapshot");
   reads_.drop_reads();
   statement_count_ = 0;
-  set_snapshot(std::move(start), /*is_strong=*/true);
+  set_snapshot(std::move(start), is_strong);
   for (std::size_t count = 0; !is_buffering_ && count < savepoints_.size(); ++count) {
     pages_->create_savepoint();
   }
@@ -95,6 +96,9 @@ Result<void> RowTransaction::begin_statement(StatementKind kind) {
   statement_kind_ = kind;
   has_statement_snapshot_ = false;
   plain_query_.reset();
+  waiting_.has_current_snapshot = moves_for_each_statement() && statement_count_ == 1 &&
+                                  !pages_->get_freshness().is_unconfirmed();
+  waiting_.protects_reads = false;
   validates_later_reads_ |= kind >= StatementKind::kLocking;
   follows_write_ = has_tried_to_write_;
   follows_row_lock_ = has_row_lock_;
@@ -114,7 +118,8 @@ Result<void> RowTransaction::commit_shared_lock_markers() {
   plain_query_.reset();
   if (is_buffering_) {
     for (KeyRead& read : get_reads()) {
-      if (!read.is_plain || !read.has_same_leaves(pages_->get_view())) continue;
+      if (!read.is_plain || read.is_protected || !read.has_same_leaves(pages_->get_view()))
+        continue;
       read.is_plain = false;
       read.mode = ReadMode::kValidated;
     }
@@ -153,6 +158,8 @@ Result<void> RowTransaction::publish_rollback(bool is_ending) {
 Result<void> RowTransaction::confirm_statement() {
   TRY(commit_shared_lock_markers());
   TRY(confirm_late_marker());
+  if (is_buffering_ && (waiting_.is_in_repeatable_statement || waiting_.has_current_snapshot))
+    return {};
   // The caller of an untracked scan accounts for missed writes only if it commits.
   TRY(confirm_reads(first_read_of_statement_, ReadMode::kUntracked));
   if (statement_count_ > 1 && pages_->validates_all_reads() && !options_.is_serializable) {
@@ -344,12 +351,15 @@ KeyRead RowTransaction::make_read(TreeId tree, KeyRead::Kind kind, ReadMode mode
                         (statement_kind_ == StatementKind::kRead || kind == KeyRead::Kind::kRange);
   const bool is_lock = mode == ReadMode::kExclusive ||
                        (mode == ReadMode::kValidated && kind == KeyRead::Kind::kValue);
+  const bool is_protected = waiting_.protects_reads && is_buffering_ &&
+                            mode == ReadMode::kSnapshot && kind != KeyRead::Kind::kPresence;
   return {.tree = tree,
           .kind = kind,
           .mode = mode,
           .on_leaf_conflict = is_lock ? kFail : kIgnore,
           .is_validated_search = is_later_search(mode),
-          .is_plain = is_plain};
+          .is_plain = is_plain || is_protected,
+          .is_protected = is_protected};
 }
 
 Result<std::optional<std::string_view>> RowTransaction::read_key(KeyRead read,
@@ -612,7 +622,7 @@ Result<void> RowTransaction::move_to_pages() {
   if (has_advanced_snapshot_) mark_validated_reads();
   for (const KeyRead& read : get_reads()) {
     if (read.mode > ReadMode::kSnapshot && !read.is_written) TRY(read.repeat_in(*pages_));
-    if (read.is_validated_search) TRY(read.validate_in(*pages_));
+    if (read.is_validated_search || read.is_protected) TRY(read.validate_in(*pages_));
   }
   Savepoint applied;
   const auto apply_until = [&](const Savepoint& end) -> Result<void> {
@@ -668,6 +678,12 @@ void RowTransaction::roll_back_to(SavepointId savepoint) {
     if (read.mode == ReadMode::kExclusive) read.mode = ReadMode::kSnapshot;
     read.on_leaf_conflict = kIgnore;
     read.is_written = false;
+    // The turns of these rows end too.
+    if (moves_for_each_statement() &&
+        (read.kind == KeyRead::Kind::kRange || !read.range.begin.empty()) &&
+        (read.mode >= ReadMode::kSnapshot || read.is_validated_search)) {
+      read.protect();
+    }
   }
   target.first_read_number = reads_.get_next_number();
 }

@@ -194,6 +194,23 @@ class RowTransaction final : public Transaction {
   }
 
  private:
+  friend class WaitingStatement;
+
+  // With TransactionOptions::waits_for_rows. Except for the first, they describe the current
+  // statement.
+  struct WaitingState {
+    // It has used a row without its turn, so no later read may be protected.
+    bool lacks_turn = false;
+    // See WaitingStatement::announce_statement.
+    bool is_repeatable = false;
+    // It is, or is nested in, a WaitingStatement that confirms all its reads.
+    bool is_in_repeatable_statement = false;
+    // Its reads have missed no commit that was acknowledged before it.
+    bool has_current_snapshot = false;
+    // See KeyRead::is_protected.
+    bool protects_reads = false;
+  };
+
   struct Savepoint {
     std::uint64_t first_read_number = 0;
     std::size_t write_count = 0;
@@ -210,6 +227,13 @@ class RowTransaction final : public Transaction {
     bool is_covered = false;
   };
 
+  [[nodiscard]] bool moves_for_each_statement() const {
+    return options_.waits_for_rows && !waiting_.lacks_turn && options_.is_read_committed &&
+           can_advance_snapshot();
+  }
+  // Returns false if the query is to be treated like that of any other transaction.
+  Result<bool> try_begin_waiting_query(const QueryOptions& query);
+  [[nodiscard]] bool is_move_due();
   void mark_isolated_reads();
   // Returns whether the transaction now reads the newest snapshot of the writer.
   Result<bool> try_move_to_newest_snapshot();
@@ -321,6 +345,7 @@ class RowTransaction final : public Transaction {
   absl::btree_map<TreeKey, IsolatedKey> isolated_keys_;
   std::vector<SharedRowLock> shared_locks_;
   std::vector<TreeKey> key_locks_;
+  WaitingState waiting_;
   LockGuards guards_{services_, fiber_};
   SharedLockMarkers shared_lock_markers_;
 };

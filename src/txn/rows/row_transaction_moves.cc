@@ -17,6 +17,7 @@ constexpr Duration kMoveIntervalPerRead = std::chrono::microseconds(2);
 
 Result<void> RowTransaction::begin_query(const QueryOptions& query) {
   if (!options_.is_read_committed || statement_count_ == 1 || !is_logging()) return {};
+  if (moves_for_each_statement() && TRY(try_begin_waiting_query(query))) return {};
   const std::size_t statement_count = plain_reads_.get_statement_count();
   if (const std::size_t limit = services_.limits.max_unconfirmed_statement_count;
       query.may_move && statement_count >= limit) {
@@ -28,17 +29,35 @@ Result<void> RowTransaction::begin_query(const QueryOptions& query) {
     is_strong = query.is_strong || (!validates_later_reads_ &&
                                     services_.sync_policy.is_stale_query(query.fingerprint));
     if (is_strong) TRY(fiber_.synchronize());
-    const Duration age = services_.writer.get_context().get_time() - last_move_time_;
-    if (is_strong || get_reads().size() <= kCheapMoveReadCount ||
-        age >= kMoveIntervalPerRead * std::ssize(get_reads())) {
-      has_statement_snapshot_ = TRY(try_move_to_newest_snapshot());
-    }
+    if (is_strong || is_move_due()) has_statement_snapshot_ = TRY(try_move_to_newest_snapshot());
   }
   if (validates_later_reads_ || TRY(shared_lock_markers_.has_marked_write(pages_->get_view())))
     return {};
   plain_query_ = {.fingerprint = query.fingerprint,
                   .is_covered = is_strong && has_statement_snapshot_};
   return {};
+}
+
+bool RowTransaction::is_move_due() {
+  const Duration age = services_.writer.get_context().get_time() - last_move_time_;
+  return get_reads().size() <= kCheapMoveReadCount ||
+         age >= kMoveIntervalPerRead * std::ssize(get_reads());
+}
+
+Result<bool> RowTransaction::try_begin_waiting_query(const QueryOptions& query) {
+  if (waiting_.is_in_repeatable_statement) return true;
+  if (!query.may_move) return false;
+  if (waiting_.is_repeatable) {
+    // The newer the snapshot, the less likely is a second execution.
+    if (is_move_due()) TRY(try_move_to_newest_snapshot());
+    return true;
+  }
+  TRY(fiber_.synchronize());
+  if (!TRY(try_move_to_newest_snapshot())) return false;
+  follows_lock_ = false;
+  waiting_.has_current_snapshot = true;
+  waiting_.protects_reads = statement_kind_ == StatementKind::kRead;
+  return true;
 }
 
 Result<bool> RowTransaction::try_move_to_newest_snapshot() {
@@ -58,7 +77,7 @@ Result<bool> RowTransaction::try_move_to_newest_snapshot() {
   std::shared_ptr<PageTransaction> older = pages_;
   if (!TRY(try_move_to(std::move(newer)))) return false;
   PROBE("txn.statement_snapshot");
-  if (!first_pages_) first_pages_ = std::move(older);
+  if (!first_pages_ && !options_.waits_for_rows) first_pages_ = std::move(older);
   return true;
 }
 

@@ -57,7 +57,8 @@ Result<void> roll_back_statement(SqlClient& client, const SqlDataset& dataset) {
        "ALTER TABLE items ADD CHECK (id >= 0)", "REINDEX TABLE parents"});
   return client.run_transaction([&]() -> Result<void> {
     TRY(run_write_program(client, dataset));
-    // After a locking clause, READ COMMITTED does not move past a change of what it has read.
+    // After a locking clause, READ COMMITTED does not move past a change of what it has read,
+    // unless it waits for its rows.
     TRY(client.query("SELECT FROM items WHERE id IS NULL FOR UPDATE"));
     const Transcript expected = TRY(client.query(checksum_query));
     TRY(client.query("SAVEPOINT interrupted"));
@@ -69,8 +70,9 @@ Result<void> roll_back_statement(SqlClient& client, const SqlDataset& dataset) {
                                           result ? "00000" : get_sqlstate(result.error()->code))];
     TRY(client.query("ROLLBACK TO interrupted"));
     const Transcript actual = TRY(client.query(checksum_query));
-    CHECK(actual == expected, "client {}: the rollback of {} changes the checksum from {} to {}",
-          client.state.index, statement, expected.at(0), actual.at(0));
+    CHECK(actual == expected || (client.waits && client.is_read_committed),
+          "client {}: the rollback of {} changes the checksum from {} to {}", client.state.index,
+          statement, expected.at(0), actual.at(0));
     if (client.random.draw_bool()) TRY(client.query("RELEASE interrupted"));
     return run_write_program(client, dataset);
   });

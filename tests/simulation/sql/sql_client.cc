@@ -22,11 +22,14 @@ Result<void> SqlClient::run_transaction(absl::FunctionRef<Result<void>()> body) 
 }
 
 Result<void> SqlClient::run_block(absl::FunctionRef<Result<void>()> body) {
-  TRY(query(fmt::format("SET quorate.on_conflict = {}", random.draw_one_of({"error", "replay"}))));
-  is_read_committed = random.draw_bool(0.2);
+  waits = random.draw_bool(wait_probability);
+  TRY(query(fmt::format("SET quorate.on_conflict = {}",
+                        waits ? "wait" : random.draw_one_of({"error", "replay"}))));
+  is_read_committed = random.draw_bool(read_committed_probability) || (waits && random.draw_bool());
   TRY(write(is_read_committed
                 ? "BEGIN ISOLATION LEVEL READ COMMITTED"
-                : random.draw_one_of({"BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ",
+                : random.draw_one_of({waits ? "BEGIN ISOLATION LEVEL REPEATABLE READ" : "BEGIN",
+                                      "BEGIN ISOLATION LEVEL REPEATABLE READ",
                                       "BEGIN ISOLATION LEVEL SERIALIZABLE"})));
   if (random.draw_bool(leading_read_probability)) {
     TRY(write(random.draw_one_of({"SELECT pg_sleep(0.02)", "SELECT count(*) FROM items"})));

@@ -44,8 +44,12 @@ class SqlClient {
   Random& random = state.random;
   // The probability that a block starts with a query.
   double leading_read_probability = 0;
+  // The probability that a block has quorate.on_conflict = wait.
+  double wait_probability = 0;
+  double read_committed_probability = 0.2;
   // Of the current block.
   bool is_read_committed = false;
+  bool waits = false;
   std::int64_t last_sequence_value = 0;
 
  private:

@@ -42,6 +42,10 @@ struct SqlWorkload {
   bool draws_transaction_limits = false;
   // See FeedChecker.
   bool follows_change_feed = false;
+  // See SqlClient. If all blocks wait, a run without faults must have no conflict.
+  double wait_probability = 0.25;
+  // Its blocks have that level, and its programs list the deadlocks that they can cause.
+  bool is_read_committed = false;
 };
 
 // Transactions, constraints, sequences and online schema changes.

@@ -85,6 +85,7 @@ class SqlRun {
     SqlWriter& writer = get_sql_writer(process);
     writer.sessions.spawn([&, result = client.result, script = std::move(script)] {
       SessionOptions options = {.user_name = "quorate", .rows_per_scan_step = rows_per_scan_step_};
+      options.process_id = static_cast<std::int32_t>(client.state.index + 1);
       // Two of three clients divide the items into ranges, and one of those stores all index runs.
       if (client.state.index % 3 != 2)
         options.rows_per_scan_range = rows_per_scan_step_ + dataset_.item_count / 16;
@@ -98,6 +99,8 @@ class SqlRun {
       *result = TestSession::connect(writer.database, options).and_then([&](const auto& session) {
         SqlClient connection(scheduler_, history_, client.state, *session);
         connection.leading_read_probability = workload_.leading_read_probability;
+        connection.wait_probability = workload_.wait_probability;
+        if (workload_.is_read_committed) connection.read_committed_probability = 1;
         return script(connection);
       });
     });
@@ -123,6 +126,8 @@ class SqlRun {
     Random& random = client.random;
     std::string general_errors =
         profile_ == FaultProfile::kNone ? "40001" : "40001 57P03 08007 72000";
+    if (profile_ == FaultProfile::kNone && workload_.wait_probability == 1) general_errors.clear();
+    if (!workload_.is_read_committed) general_errors += " 40P01";
     if (random.draw_bool(0.1)) {
       TRY(client.query(fmt::format("SET statement_timeout = {}", random.draw_size(1, 300))));
       general_errors += " 57014";
@@ -216,7 +221,9 @@ class SqlRun {
 Result<RunSummary> run_sql_seed(std::uint64_t seed, bool prints_trace,
                                 const SqlWorkload& workload) {
   Random random(seed);
-  const FaultProfile profile = draw_fault_profile(random);
+  FaultProfile profile = draw_fault_profile(random);
+  // Only such a run can show a needless conflict.
+  if (workload.wait_probability == 1 && random.draw_bool(0.3)) profile = FaultProfile::kNone;
   ClusterOptions options = draw_cluster_options(profile, random);
   options.engine.cache_bytes = std::max(options.engine.cache_bytes, kMinCacheBytes);
   options.prints_trace = prints_trace;

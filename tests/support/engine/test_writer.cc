@@ -117,6 +117,7 @@ class BlockingRunner final : public TransactionRunner {
     return !writer_.is_unavailable && target_->has_confirmed_failure();
   }
 
+  RowWaiter& get_row_waiter() override { return target_->get_row_waiter(); }
   Result<void> synchronize() override {
     TRY(check_availability());
     return caller_.run_call([&] { return target_->synchronize(); });

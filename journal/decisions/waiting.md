@@ -1,0 +1,46 @@
+# Waiting for rows
+
+Status: in use, by `quorate.on_conflict = wait`. Rules Q1 to Q4 of [Row turns](../../docs/protocol.md#row-turns) describe it.
+
+## Problem
+
+Most PostgreSQL applications never retry. Gitea returned HTTP 500 for 14 of 40 concurrent requests, and replay does not help `SELECT ... FOR UPDATE`.
+
+## When a statement waits
+
+| Option | Outcome |
+|---|---|
+| At each row, as PostgreSQL does | Not built: one round trip per row, and a snapshot that changes under an open scan |
+| **Execute, claim all rows at once, and repeat the statement if one has changed** | One round trip per statement, shared with its `sync_logs` round. The executor only records keys |
+
+Claims that are placed together would deadlock where PostgreSQL's ordered locks do not. So a statement that has to wait withdraws its later claims.
+One-shot transactions share a mode, which keeps their chains. One that needs other rows in its third execution continues interactively.
+
+The queue of page turns could not serve: an older claim takes a page from its holder, it has one entry per writer, and its turn expires. Row claims use the
+same replicas, priorities and frames, but a table of their own.
+
+## Turns are not only hints
+
+The starting design let turns expire, with a holder that validates as if it had none. That holds for writes, row locks, unique keys and parent checks,
+so no lost update depends on a turn. But the default mode also validates the *reads after a lock*, in place of PostgreSQL's waits. With that, locking an invoice and
+then reading any busy row gives `40001`. Without it, a `FOR SHARE` that passes the holder leaves no trace, and the invoice closes without a line.
+
+| Option | Objection |
+|---|---|
+| Every shared lock stamps its row | Each foreign key check writes its parent's leaf. A rolled-back or erased key still leaves no trace |
+| Guards (W14) | A commit per locked row, and rows share them |
+| Turns expire, and the commit confirms that four replicas have held them throughout | The shared holder can confirm, pause until its turn has expired, and then append. The next holder has read before that commit, and has its own turn throughout |
+| **A turn ends only by release or with its epoch, like a vote** | A replica must relearn the turns after a start (Q3). `model/row_turns.pml` checks it |
+
+So this departs from "claims are hints that expire" for rows. A turn is lost only with the epoch, and the transaction then gets `40001`.
+
+Sessions that do not wait can still pass a holder. A log entry therefore marks the attempts that had their turns, in a field that only votes used. Each writer with waiting
+sessions remembers the last unmarked write of each page, and a changed read fails the commit only on such a page (Q4).
+
+## What the seeds found
+
+Each was a needless `40001` in a run without faults.
+
+- A deferred foreign key check had validated the *absence* of its parent.
+- A speculation that the placement had not read counted as an unmarked write.
+- `40P01` was confirmed like an error on the data, and replaced because the snapshot had aged during the wait.

@@ -1,0 +1,137 @@
+// The parts of TransactionController for quorate.on_conflict = wait.
+
+#include <absl/cleanup/cleanup.h>
+
+#include "sql/plan_cache/plan_properties.h"
+#include "sql/session/transaction_controller.h"
+#include "txn/conflict_error.h"
+#include "txn/waiting/waiting_statement.h"
+
+namespace quorate {
+namespace {
+
+// A one-shot transaction that needs other rows in each execution, as the consumer of a queue does,
+// would never keep up with its rivals. After this many claims it continues interactively.
+constexpr std::uint8_t kMaxOneShotClaimCount = 2;
+
+bool uses_named_row_locks(const CachedPlan& plan) {
+  return plan.kind == StatementKind::kLocking &&
+         (skips_locked_rows(*plan.plan) || has_nowait_lock(*plan.plan));
+}
+
+// Calls use with the options of the session.
+template <typename Function>
+auto call_with_wait_options(SessionContext& context, Function use) {
+  const SettingValues& values = context.settings.get_values();
+  const auto list_lock_queues = [&] {
+    return context.shared.writer.locks.list_queues(*context.independent_runner);
+  };
+  return use(RowWaitOptions{.process_id = context.process_id,
+                            .lock_timeout = values.lock_timeout,
+                            .deadlock_timeout = values.deadlock_timeout,
+                            .is_one_shot = context.is_one_shot(),
+                            .list_lock_queues = list_lock_queues});
+}
+
+// Another execution can give another result only after an error on the data.
+bool depends_on_rows(const Result<void>& result) {
+  return result || (is_data_error(result.error()->code) &&
+                    result.error()->code != ErrorCode::kDeadlockDetected);
+}
+
+}  // namespace
+
+void TransactionController::choose_conflict_policy(TransactionOptions& options) {
+  options.waits_for_rows =
+      context_.settings.get_values().waits_on_conflict && options.requires_current_data;
+  context_.row_waiter = options.waits_for_rows ? &context_.runner->get_row_waiter() : nullptr;
+}
+
+bool TransactionController::may_use_rows(const CachedPlan& plan) const {
+  return context_.row_waiter != nullptr && is_interactive() && !context_.settings.is_read_only() &&
+         plan.kind != StatementKind::kRead &&
+         (plan.kind == StatementKind::kLocking || plan.plan->is_modifying ||
+          (plan.plan->calls_volatile_routine && plan.plan->uses_snapshot()));
+}
+
+// A routine or a named lock has side effects that a needless second execution should not repeat.
+bool TransactionController::confirms_after_execution(const CachedPlan& plan) const {
+  return may_use_rows(plan) && !uses_named_row_locks(plan) &&
+         (plan.plan->is_modifying || !plan.plan->calls_volatile_routine);
+}
+
+Result<void> TransactionController::run_waiting_statement(
+    const CachedPlan* plan, absl::FunctionRef<Result<void>()> execute) {
+  RowWaiter* const waiter = context_.row_waiter;
+  if (waiter == nullptr || !is_interactive() || waiter->is_in_statement()) return execute();
+  const bool may_repeat = may_move_snapshot() && !waiter->has_requests();
+  return run_until_confirmed(execute, may_repeat, plan != nullptr && uses_named_row_locks(*plan));
+}
+
+Result<void> TransactionController::run_unrepeatable_statement(
+    absl::FunctionRef<Result<void>()> execute) {
+  RowWaiter* const waiter = context_.row_waiter;
+  if (waiter == nullptr || !is_interactive() || waiter->is_in_statement()) return execute();
+  return run_until_confirmed(execute, /*may_repeat=*/false, /*repeats_after_conflict=*/false);
+}
+
+Result<void> TransactionController::run_until_confirmed(absl::FunctionRef<Result<void>()> execute,
+                                                        bool may_repeat,
+                                                        bool repeats_after_conflict) {
+  WaitingStatement statement(*context_.row_waiter, *interactive_transaction_,
+                             {.is_repeatable = may_repeat,
+                              .validates_searches = !context_.catalog->get_proposals().empty()});
+  const auto confirm_execution = [&] {
+    return call_with_wait_options(context_, [&](const RowWaitOptions& options) {
+      return statement.confirm_execution(options);
+    });
+  };
+  if (!statement.is_repeatable()) {
+    Result<void> result = execute();
+    if (depends_on_rows(result)) TRY(confirm_execution());
+    return result;
+  }
+  const std::size_t savepoint_index = undo_log_.create_savepoint("");
+  context_.sink.begin_withholding();
+  const absl::Cleanup finish = [&] {
+    context_.sink.end_withholding();
+    undo_log_.forget_savepoint(savepoint_index);
+  };
+  for (std::uint32_t conflict_count = 0;;) {
+    Result<void> result = execute();
+    // NOWAIT fails like this on a row that has changed since the snapshot.
+    const bool is_conflict = repeats_after_conflict && !result &&
+                             result.error()->code == ErrorCode::kSerializationFailure &&
+                             statement.is_repeatable() &&
+                             conflict_count++ < context_.settings.get_values().max_retries;
+    if (!is_conflict && (!depends_on_rows(result) || TRY(confirm_execution()))) return result;
+    context_.sink.discard_withheld_output();
+    context_.used_trees.retain_snapshot(*context_.transaction);
+    TRY(statement.restart_execution([&] { undo_log_.roll_back_to(savepoint_index); }));
+  }
+}
+
+Result<void> TransactionController::require_row_turns(Result<void> result) const {
+  const RowWaiter* const waiter = context_.row_waiter;
+  if (waiter == nullptr || !depends_on_rows(result) || !waiter->lacks_turns()) return result;
+  return make_restart_error("the turns of its rows");
+}
+
+Result<void> TransactionController::acquire_one_shot_turns(std::uint8_t& claim_count) {
+  RowWaiter* const waiter = context_.row_waiter;
+  if (waiter == nullptr || !waiter->lacks_turns()) return {};
+  if (claim_count == kMaxOneShotClaimCount && state_.may_become_interactive &&
+      context_.settings.get_isolation() == IsolationLevel::kReadCommitted) {
+    waiter->end_transaction();
+    state_.execution.needs_statement_snapshots = true;
+    return make_error(ErrorCode::kTransactionRollback, "the rows of the transaction keep changing");
+  }
+  claim_count = std::min<int>(claim_count + 1, kMaxOneShotClaimCount);
+  const Result<bool> result = call_with_wait_options(
+      context_, [&](const RowWaitOptions& options) { return waiter->acquire_turns(options); });
+  // After a recovery of the writer, the next execution claims its rows again.
+  if (result || result.error()->code == ErrorCode::kSerializationFailure) return {};
+  return Failure(result.error());
+}
+
+}  // namespace quorate

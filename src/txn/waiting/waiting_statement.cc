@@ -1,0 +1,179 @@
+#include "txn/waiting/waiting_statement.h"
+
+#include "base/probe.h"
+#include "btree/search.h"
+#include "txn/conflict_error.h"
+#include "txn/rows/row_transaction.h"
+
+namespace quorate {
+namespace {
+
+using enum KeyRead::LeafConflict;
+
+bool is_point_read(const KeyRead& read) {
+  return read.kind != KeyRead::Kind::kRange;
+}
+
+// Such a read stands for the definition of a relation.
+bool is_guard_read(const KeyRead& read) {
+  return is_point_read(read) && read.range.begin.empty();
+}
+
+}  // namespace
+
+void WaitingStatement::announce_statement(Transaction& transaction, bool is_repeatable) {
+  // A portal can run in the copy of a snapshot.
+  if (auto* const rows = dynamic_cast<RowTransaction*>(&transaction))
+    rows->waiting_.is_repeatable = is_repeatable;
+}
+
+WaitingStatement::WaitingStatement(RowWaiter& waiter, Transaction& transaction, Options options)
+    : waiter_(waiter),
+      rows_(dynamic_cast<RowTransaction&>(transaction)),
+      options_(options),
+      first_read_number_(rows_.reads_.get_next_number()),
+      initial_markers_(rows_.shared_lock_markers_),
+      has_current_snapshot_(rows_.waiting_.has_current_snapshot) {
+  waiter.begin_statement();
+  rows_.waiting_.is_in_repeatable_statement = is_repeatable();
+}
+
+WaitingStatement::~WaitingStatement() {
+  rows_.waiting_.is_in_repeatable_statement = false;
+  waiter_.end_statement();
+}
+
+bool WaitingStatement::is_repeatable() const {
+  return options_.is_repeatable && rows_.moves_for_each_statement();
+}
+
+std::span<KeyRead> WaitingStatement::get_reads() const {
+  return rows_.reads_.get_reads_from(first_read_number_);
+}
+
+// Returns whether a turn keeps other waiting transactions from changing the result of read.
+bool WaitingStatement::has_turn(const KeyRead& read) const {
+  return is_point_read(read) &&
+         waiter_.find_mode(read.tree, read.range.begin) >=
+             (read.kind == KeyRead::Kind::kPresence ? RowMode::kKeyShare : RowMode::kShare);
+}
+
+// The commit validates the others, so they can only be outdated by an optimistic write.
+bool WaitingStatement::needs_current_snapshot(const KeyRead& read) const {
+  return !read.is_written && !is_guard_read(read) && !has_turn(read);
+}
+
+Result<bool> WaitingStatement::confirm_execution(RowWaitOptions wait_options) {
+  rows_.reads_.end_read();
+  const bool lacks_turns = waiter_.lacks_turns();
+  const bool compares_all_reads = is_repeatable() && !has_current_snapshot_;
+  std::optional<std::uint64_t> round;
+  if (compares_all_reads && (lacks_turns || std::ranges::any_of(get_reads(), [&](const auto& read) {
+                               return needs_current_snapshot(read);
+                             }))) {
+    // The round overlaps the claims.
+    round = rows_.services_.writer.get_sync_points().request_round();
+  }
+  wait_options.may_refuse = is_repeatable();
+  Result<bool> acquisition = waiter_.acquire_turns(wait_options);
+  // A deadlock or a timeout does not depend on the snapshot.
+  rows_.waiting_.has_current_snapshot |= !acquisition;
+  const bool has_turns = TRY(std::move(acquisition));
+  if (round) TRY(rows_.fiber_.wait_for_round(*round));
+  has_current_snapshot_ |= round.has_value();
+  // On private pages, the commit finds the conflicts.
+  if (!rows_.is_buffering_) return true;
+  compare_locks_by_row();
+  if (!has_turns ||
+      ((lacks_turns || compares_all_reads) && TRY(has_changed_read(compares_all_reads)))) {
+    if (is_repeatable()) return false;
+    return make_conflict_error("a concurrent update");
+  }
+  if (is_repeatable()) {
+    if (waiter_.has_all_turns()) TRY(protect_reads());
+    rows_.pages_->get_freshness().set_fresh();
+    rows_.waiting_.has_current_snapshot = true;
+  }
+  rows_.waiting_.lacks_turn |= !waiter_.has_all_turns();
+  return true;
+}
+
+void WaitingStatement::compare_locks_by_row() const {
+  for (KeyRead& read : get_reads()) {
+    if (read.on_leaf_conflict == kIgnore || !is_point_read(read) || is_guard_read(read)) continue;
+    if (read.kind == KeyRead::Kind::kValue) {
+      read.on_leaf_conflict = kCompareStamp;
+    } else if (read.is_written) {
+      read.on_leaf_conflict = kIgnore;
+    }
+  }
+}
+
+Result<bool> WaitingStatement::has_changed_read(bool compares_all_reads) const {
+  Writer& writer = rows_.services_.writer;
+  ReadView& view = rows_.pages_->get_view();
+  OpenSnapshot newest = TRY(rows_.fiber_.open_snapshot());
+  if (view.get_snapshot().includes(newest.state->snapshot)) return false;
+  if (newest.state->start.schema_version != rows_.get_schema_version()) {
+    const MonitorScope lock = writer.acquire_lock();
+    const SchemaTracker& schema = writer.get_pipeline().get_schema();
+    // The leaves of a dropped tree do not show later writes, and may have been freed.
+    if (std::ranges::any_of(get_reads(), [&](const KeyRead& read) {
+          return schema.has_changed_since(read.tree, rows_.get_schema_version());
+        })) {
+      return make_conflict_error("a concurrent schema change");
+    }
+  }
+  ReadView newest_view(writer.get_reader(), rows_.fiber_, Visibility::kCommitted,
+                       std::move(newest));
+  newest_view.include_commits_of(view);
+  for (const KeyRead& read : get_reads()) {
+    // The commit of another isolation level reports the changes of its other reads.
+    const bool is_compared = has_turn(read) ||
+                             (is_repeatable() && read.mode > ReadMode::kSnapshot) ||
+                             (compares_all_reads && read.mode >= ReadMode::kSkipping);
+    if (!is_compared || read.has_same_leaves(newest_view)) continue;
+    if (TRY(read.find_changed_key(view, newest_view, rows_))) return true;
+  }
+  return false;
+}
+
+// As in the default mode, the plain reads of the first writing statement are not validated.
+Result<void> WaitingStatement::protect_reads() const {
+  for (KeyRead& read : get_reads()) {
+    if (is_guard_read(read)) continue;
+    const bool is_search = read.mode == ReadMode::kValidated && !read.is_key_check() &&
+                           !has_turn(read) && !options_.validates_searches;
+    // The check of a deferred foreign key is repeated if it has found no parent.
+    const bool is_missing_parent =
+        read.is_key_check() && has_turn(read) &&
+        !TRY(find_position(rows_.pages_->get_view(), read.tree, read.range.begin))
+             .has_key(read.range.begin);
+    if (is_search || is_missing_parent || read.is_validated_search ||
+        (read.mode == ReadMode::kSnapshot && rows_.statement_count_ > 1)) {
+      read.protect();
+    }
+  }
+  return {};
+}
+
+Result<void> WaitingStatement::restart_execution(absl::FunctionRef<void()> undo_writes) {
+  PROBE("row_turns.repeated_statement");
+  waiter_.discard_requests();
+  rows_.reads_.truncate_reads(first_read_number_);
+  for (std::uint64_t* const number :
+       {&rows_.first_read_of_statement_, &rows_.first_read_of_second_statement_}) {
+    *number = std::min(*number, first_read_number_);
+  }
+  undo_writes();
+  // No client has seen the results of that execution.
+  rows_.shared_lock_markers_ = initial_markers_;
+  if (!std::exchange(has_current_snapshot_, true)) TRY(rows_.fiber_.synchronize());
+  TRY(rows_.fiber_.wait_until_available());
+  if (!TRY(rows_.try_move_to_newest_snapshot()))
+    return make_conflict_error("a concurrent schema change, or an update that did not wait");
+  rows_.pages_->get_freshness().set_fresh();
+  return {};
+}
+
+}  // namespace quorate

@@ -1,0 +1,60 @@
+#pragma once
+
+#include "txn/locks/shared_lock_markers.h"
+#include "txn/waiting/row_waiter.h"
+
+namespace quorate {
+
+class RowTransaction;
+struct KeyRead;
+
+// A statement of an interactive transaction that waits for its rows. It is executed first, and then
+// gets the turns of the rows that it has used. If it is *repeatable*, it is executed again at a
+// newer snapshot until those rows have not changed in between.
+class WaitingStatement {
+ public:
+  struct Options {
+    // Its caller can undo it. The transaction may still be unable to move to another snapshot.
+    bool is_repeatable = false;
+    // Its kValidated searches check a constraint that other transactions do not know yet.
+    bool validates_searches = false;
+  };
+
+  // Call before each Transaction::begin_statement. A repeatable statement then does not wait for a
+  // current snapshot, because confirm_execution compares its reads with one.
+  static void announce_statement(Transaction& transaction, bool is_repeatable);
+
+  // Call before the first execution.
+  WaitingStatement(RowWaiter& waiter, Transaction& transaction, Options options);
+  WaitingStatement(const WaitingStatement&) = delete;
+  WaitingStatement& operator=(const WaitingStatement&) = delete;
+  ~WaitingStatement();
+
+  [[nodiscard]] bool is_repeatable() const;
+
+  // Call after each execution, also one that has failed on the data. Returns whether its result
+  // stands. If not, and the statement is not repeatable, fails with kSerializationFailure.
+  Result<bool> confirm_execution(RowWaitOptions wait_options);
+
+  // Prepares another execution. undo_writes must roll the transaction back to a savepoint that was
+  // created after the construction. Requires is_repeatable, and that no cursor is open.
+  Result<void> restart_execution(absl::FunctionRef<void()> undo_writes);
+
+ private:
+  [[nodiscard]] std::span<KeyRead> get_reads() const;
+  [[nodiscard]] bool has_turn(const KeyRead& read) const;
+  [[nodiscard]] bool needs_current_snapshot(const KeyRead& read) const;
+  void compare_locks_by_row() const;
+  Result<bool> has_changed_read(bool compares_all_reads) const;
+  [[nodiscard]] Result<void> protect_reads() const;
+
+  RowWaiter& waiter_;
+  RowTransaction& rows_;
+  Options options_;
+  std::uint64_t first_read_number_;
+  SharedLockMarkers initial_markers_;
+  // The snapshot has every commit that was acknowledged before the statement.
+  bool has_current_snapshot_;
+};
+
+}  // namespace quorate

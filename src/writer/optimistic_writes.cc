@@ -1,0 +1,59 @@
+#include "writer/optimistic_writes.h"
+
+#include <algorithm>
+
+#include "page/page_map.h"
+#include "page/redo.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t kBucketCount = 32'768;
+
+// A split allocates a page, and a merge frees one by formatting it.
+bool moves_entries(const Record& record) {
+  PageOperation operation;
+  return record.base_version == 0 ||
+         (Decoder(record.redo).read(operation) && std::holds_alternative<FormatPage>(operation));
+}
+
+}  // namespace
+
+void OptimisticWrites::enable_recording() {
+  buckets_.resize(kBucketCount);
+}
+
+void OptimisticWrites::record_attempts(std::string_view attempts, std::uint64_t applied_count) {
+  for_each_attempt(attempts, [&](const AttemptRecords& attempt) {
+    std::uint64_t write_count = applied_count;
+    if (attempt.has_row_turns()) {
+      // A split or merge takes the earlier writes along to other pages.
+      if (last_write_count_ == 0 || std::ranges::none_of(attempt.records, moves_entries)) return;
+      write_count = 0;
+      for (const Record& record : attempt.records) {
+        write_count = std::max(write_count, get_write_count(record.page));
+      }
+    }
+    for (const Record& record : attempt.records) {
+      record_write(record.page, write_count);
+    }
+  });
+}
+
+void OptimisticWrites::record_write(PageId page, std::uint64_t applied_count) {
+  Bucket& bucket = buckets_[hash_page(page) % kBucketCount];
+  if (std::exchange(bucket.page, page) != page) {
+    bucket.other_write_count =
+        std::max(bucket.other_write_count, std::exchange(bucket.write_count, applied_count));
+  }
+  bucket.write_count = std::max(bucket.write_count, applied_count);
+  if (applied_count > last_write_count_) last_write_count_ = applied_count;
+}
+
+std::uint64_t OptimisticWrites::get_write_count(PageId page) const {
+  const Bucket& bucket = buckets_[hash_page(page) % kBucketCount];
+  return std::max(last_skip_count_,
+                  bucket.page == page ? bucket.write_count : bucket.other_write_count);
+}
+
+}  // namespace quorate
