@@ -50,3 +50,19 @@ mix is `services` at scale 2, with and without `--with daily-partitions`, in fou
 | All nodes | 2,442, 2,285, 2,473, 2,324 | 2,284, 2,352, 2,340, 2,400 |
 
 The mix only inserts into those tables. A query without a condition on the key costs one search per partition.
+
+Dropping a day of 100,000 rows at 300 commits/s took 90–264 ms. The slowest commit of each five-second run, in ms from its
+scheduled start, with retries:
+
+| Runs alternated | |
+|---|---|
+| With a drop | 51, 118, 54, 52, 51, 49, 74, 53, 31 |
+| Without | 46, 71, 31, 66, 59, 37, 33, 36, 49 |
+
+The machine's load average was above 80, and the cause of the 118 ms is unknown.
+
+## Checks
+
+The differential scripts also passed against PostgreSQL 18. 23,700 random queries and updates on 158 random partitioned
+schemas gave the same results as on unpartitioned copies. With the proposed bounds, the guard of the partition list, the
+rule for detaching and the marks on partitions removed together, four cases of `PartitionTest` failed.
