@@ -10,8 +10,11 @@ namespace quorate {
 inline constexpr TreeId kDroppedTreeListTree{(std::uint64_t{1} << 32U) + 1};
 // Separate, so that freeing pages never conflicts with a transaction that drops a tree.
 inline constexpr TreeId kDroppedTreeProgressTree{(std::uint64_t{1} << 32U) + 2};
-// See SpillRegistry.
+// See SpillRegistry. The list of slot 0, which earlier releases used for all slots.
 inline constexpr TreeId kSpilledPageTree{(std::uint64_t{1} << 32U) + 3};
+constexpr TreeId get_spilled_page_tree(std::uint8_t slot) {
+  return slot == 0 ? kSpilledPageTree : TreeId{(std::uint64_t{1} << 32U) + 512 + slot};
+}
 // One encoded membership, in numbered chunks.
 inline constexpr TreeId kMembershipTree{(std::uint64_t{1} << 32U) + 4};
 // Always empty. A commit that marks a schema change of it waits for every writer, and aborts

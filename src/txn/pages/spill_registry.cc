@@ -60,8 +60,8 @@ Result<void> SpillRegistry::register_pages(TreeId commit_marker, const std::vect
     SpillEntry entry{.commit_marker = commit_marker, .writer_epoch = get_writer_epoch()};
     for (std::span rest = pages; !rest.empty(); rest = rest.subspan(entry.pages.size())) {
       entry.pages.assign(rest.begin(), std::ranges::next(rest.begin(), kPagesPerEntry, rest.end()));
-      TRY(transaction.put(kSpilledPageTree, make_spill_key(commit_marker, rest.front()),
-                          encode(entry)));
+      TRY(transaction.put(get_spilled_page_tree(entry.writer_epoch.slot),
+                          make_spill_key(commit_marker, rest.front()), encode(entry)));
     }
     return {};
   });
@@ -76,11 +76,10 @@ bool SpillRegistry::is_reclaimable(const SpillEntry& entry) const {
           applied.kind == EntryKind::kCloseMarker);
 }
 
-Result<std::optional<SpillEntry>> SpillRegistry::find_reclaimable_entry(
-    Transaction& transaction) const {
+Result<std::optional<SpillEntry>> SpillRegistry::find_reclaimable_entry(Transaction& transaction,
+                                                                        TreeId tree) const {
   for (KeyRange range;;) {
-    const auto cursor =
-        transaction.scan(kSpilledPageTree, range, ScanDirection::kForward, ReadMode::kSnapshot);
+    const auto cursor = transaction.scan(tree, range, ScanDirection::kForward, ReadMode::kSnapshot);
     if (!TRY(cursor->advance())) return std::nullopt;
     SpillEntry entry = TRY(decode<SpillEntry>(cursor->get_value()));
     if (is_reclaimable(entry)) return entry;
@@ -88,19 +87,29 @@ Result<std::optional<SpillEntry>> SpillRegistry::find_reclaimable_entry(
   }
 }
 
-// Entries can be small, and a commit for each would tie the rate to the latency of the network.
 Result<bool> SpillRegistry::reclaim_pages(PageTransaction& transaction) {
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    const EntryHeader& applied = services_.writer.get_applier().get_applied(slot);
+    const bool has_lost_writer =
+        applied.kind == EntryKind::kCloseMarker && applied.position.epoch > 0;
+    if (slot != 0 && slot != get_writer_epoch().slot && !has_lost_writer) continue;
+    if (TRY(reclaim_pages(transaction, get_spilled_page_tree(slot)))) return true;
+  }
+  return false;
+}
+
+// Entries can be small, and a commit for each would tie the rate to the latency of the network.
+Result<bool> SpillRegistry::reclaim_pages(PageTransaction& transaction, TreeId tree) {
   std::size_t page_count = 0;
   while (page_count < kPagesPerEntry) {
-    const std::optional<SpillEntry> entry = TRY(find_reclaimable_entry(transaction));
+    const std::optional<SpillEntry> entry = TRY(find_reclaimable_entry(transaction, tree));
     if (!entry) break;
     page_count += entry->pages.size();
-    TRY(transaction.erase(kSpilledPageTree,
-                          make_spill_key(entry->commit_marker, entry->pages.front())));
+    TRY(transaction.erase(tree, make_spill_key(entry->commit_marker, entry->pages.front())));
     // Validated, because the commit may be undecided or after the snapshot.
     if (TRY(transaction.get(entry->commit_marker, "", ReadMode::kValidated))) continue;
     TRY(transaction.restructure(
-        kSpilledPageTree, [&](PageSource& source) { return free_pages(source, entry->pages); }));
+        tree, [&](PageSource& source) { return free_pages(source, entry->pages); }));
   }
   return page_count > 0;
 }

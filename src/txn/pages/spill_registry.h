@@ -13,7 +13,8 @@ class PageTransaction;
 struct TransactionServices;
 
 // The volume's list of the pages that large transactions have committed ahead of themselves, so
-// that those of a transaction that never commits can be freed.
+// that those of a transaction that never commits can be freed. Each slot has its own tree, so
+// that loads through different writers do not conflict.
 //
 // Each listed page has a *commit marker*: a tree that the transaction writes and does not spill.
 // The commit marker is therefore non-empty if and only if the transaction, and the part of it that
@@ -45,7 +46,9 @@ class SpillRegistry {
   void wait_for_lagging_replicas() const;
   [[nodiscard]] WriterEpoch get_writer_epoch() const;
   [[nodiscard]] bool is_reclaimable(const SpillEntry& entry) const;
-  Result<std::optional<SpillEntry>> find_reclaimable_entry(Transaction& transaction) const;
+  Result<std::optional<SpillEntry>> find_reclaimable_entry(Transaction& transaction,
+                                                           TreeId tree) const;
+  Result<bool> reclaim_pages(PageTransaction& transaction, TreeId tree);
 
   TransactionServices& services_;
   std::size_t spill_page_count_;
