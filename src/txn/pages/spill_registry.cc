@@ -14,6 +14,8 @@ namespace {
 
 // Keeps an entry below kMaxEntryBytes.
 constexpr std::size_t kPagesPerEntry = 256;
+// A load adds several entries per round trip, so the list would grow if a commit removed only one.
+constexpr std::size_t kMaxRemovedEntryCount = 64;
 
 Result<void> free_pages(PageSource& source, std::span<const PageId> pages) {
   source.prefetch_pages(pages);
@@ -50,8 +52,7 @@ void SpillRegistry::wait_for_lagging_replicas() const {
 Result<void> SpillRegistry::register_pages(TreeId commit_marker, const std::vector<PageId>& pages,
                                            std::uint64_t recovery_count) {
   open_commit_markers_.insert(commit_marker);
-  // A smaller list is that of a transaction which has spilled little so far.
-  if (pages.size() >= spill_page_count_) wait_for_lagging_replicas();
+  wait_for_lagging_replicas();
   return Runner(services_).run_prerequisite([&](PageTransaction& transaction) -> Result<void> {
     // F2: after a lost epoch, another process may have allocated the same ids for live pages.
     if (services_.writer.get_pipeline().get_recovery_count() != recovery_count) {
@@ -100,18 +101,19 @@ Result<bool> SpillRegistry::reclaim_pages(PageTransaction& transaction) {
 
 // Entries can be small, and a commit for each would tie the rate to the latency of the network.
 Result<bool> SpillRegistry::reclaim_pages(PageTransaction& transaction, TreeId tree) {
-  std::size_t page_count = 0;
-  while (page_count < kPagesPerEntry) {
+  std::size_t entry_count = 0;
+  for (std::size_t freed_count = 0;
+       freed_count < kPagesPerEntry && entry_count < kMaxRemovedEntryCount; ++entry_count) {
     const std::optional<SpillEntry> entry = TRY(find_reclaimable_entry(transaction, tree));
     if (!entry) break;
-    page_count += entry->pages.size();
     TRY(transaction.erase(tree, make_spill_key(entry->commit_marker, entry->pages.front())));
     // Validated, because the commit may be undecided or after the snapshot.
     if (TRY(transaction.get(entry->commit_marker, "", ReadMode::kValidated))) continue;
+    freed_count += entry->pages.size();
     TRY(transaction.restructure(
         tree, [&](PageSource& source) { return free_pages(source, entry->pages); }));
   }
-  return page_count > 0;
+  return entry_count > 0;
 }
 
 }  // namespace quorate

@@ -100,24 +100,41 @@ class SlowReplicaTest : public LargeTransactionTest {
     return get_time() - start_time;
   }
 
+  void expect_no_gap(absl::FunctionRef<void()> load) {
+    drop<VoteRequest>(kAnyNode, slow_node_);
+    delay<FetchRequest>(slow_node_, kAnyNode, 100ms);
+    bool has_skipped = false;
+    const RuleId rule = add_rule<FetchReply>(kAnyNode, slow_node_, [&](const Envelope& envelope) {
+      const FetchReply& reply = *envelope.get_if<FetchReply>();
+      has_skipped |=
+          reply.skipped_through && reply.skipped_through->position.index >
+                                       get_storage_status(slow_node_.front()).applied[reply.slot];
+      return true;
+    });
+    load();
+    run_for(2s);
+    remove_rule(rule);
+    EXPECT_FALSE(has_skipped);
+  }
+
   const Nodes slow_node_ = select_storage({0});
 };
 
 TEST_F(SlowReplicaTest, LoadSlowsDownInsteadOfCausingAGap) {
-  drop<VoteRequest>(kAnyNode, slow_node_);
-  delay<FetchRequest>(slow_node_, kAnyNode, 100ms);
-  bool has_skipped = false;
-  const RuleId rule = add_rule<FetchReply>(kAnyNode, slow_node_, [&](const Envelope& envelope) {
-    const FetchReply& reply = *envelope.get_if<FetchReply>();
-    has_skipped |=
-        reply.skipped_through && reply.skipped_through->position.index >
-                                     get_storage_status(slow_node_.front()).applied[reply.slot];
-    return true;
+  expect_no_gap([&] { run_load(); });
+}
+
+TEST_F(SlowReplicaTest, LoadOfSmallBatchesSlowsDownToo) {
+  // Each batch spills its filled leaves, but allocates fewer than spill_page_count.
+  const auto load_batch = [](RecordingTransaction& recording) -> Result<void> {
+    Transaction& transaction = recording.get_transaction();
+    return transaction.drop_tree(TRY(fill_new_tree(transaction, /*row_count=*/60)));
+  };
+  expect_no_gap([&] {
+    for (std::size_t row_count = 0; row_count < 2 * kRowCount; row_count += 60) {
+      commit(kWriterA, {.body = load_batch});
+    }
   });
-  run_load();
-  run_for(2s);
-  remove_rule(rule);
-  EXPECT_FALSE(has_skipped);
 }
 
 TEST_F(SlowReplicaTest, StoppedReplicaDelaysALoadOnlyBriefly) {
@@ -126,6 +143,28 @@ TEST_F(SlowReplicaTest, StoppedReplicaDelaysALoadOnlyBriefly) {
   drop<FetchRequest>(slow_node_, kAnyNode);
   // The peers count the node for 3 s. Until its gap, the waits would take 12 s.
   EXPECT_LT(run_load(), 7s);
+}
+
+TEST_F(LargeTransactionTest, WriterHasItsOwnListAndEmptiesItInFewCommits) {
+  const auto has_entries = [&](Slot slot) {
+    bool is_found = false;
+    const auto search = [&](RecordingTransaction& recording) -> Result<void> {
+      is_found = TRY(
+          recording.get_transaction()
+              .scan(get_spilled_page_tree(slot), {}, ScanDirection::kForward, ReadMode::kSnapshot)
+              ->advance());
+      return {};
+    };
+    commit(kWriterC, {.body = search, .options = {.is_strong = true}});
+    return is_found;
+  };
+  // The load has over 10 entries, and each commit takes 200 ms.
+  delay<VoteRequest>({kWriterB}, kAnyNode, 200ms);
+  commit(kWriterB, plan_bulk_load());
+  EXPECT_FALSE(has_entries(0));
+  EXPECT_TRUE(has_entries(1));
+  run_for(1500ms);
+  EXPECT_FALSE(has_entries(1));
 }
 
 TEST_F(LargeTransactionTest, OtherWritersDoNotReceiveItsSpilledPages) {
