@@ -143,7 +143,8 @@ TEST_P(BtreeRandomTest, BehavesLikeAnOrderedMap) {
         keys.push_back(batch_key);
         values.push_back(expected[batch_key] = value);
       }
-      ASSERT_TRUE(store_sorted_entries(source, kTree, keys, values));
+      ASSERT_TRUE(store_sorted_entries(source, kTree, keys, values, /*new_stamp=*/{},
+                                       step % 2 == 0 ? LeafFill::kFull : LeafFill::kWithReserve));
     }
     if (step % 500 == 0) source.post_splits();
     if (step % 700 == 0) source.merge_underfull_leaves();
@@ -180,6 +181,31 @@ TEST(BtreeTest, InterleavedAscendingRunsFillTheirPages) {
   }
   const std::size_t bytes = (Page::kEntryOverhead + 6 + value.size()) * kRunCount * kRowCount;
   EXPECT_LT(source.pages.size() * Page::kCapacity, bytes * 11 / 10);
+}
+
+TEST(BtreeTest, SortedLoadWithReserveLeavesRoomForLaterInsertions) {
+  constexpr int kRowCount = 20'000;
+  constexpr std::size_t kStepSize = 50;
+  std::vector<std::string> loaded_keys;
+  for (int row = 0; row < kRowCount; ++row) {
+    loaded_keys.push_back(fmt::format("{:012}0", row));
+  }
+  const std::vector<std::string_view> keys(loaded_keys.begin(), loaded_keys.end());
+  const std::vector<std::string_view> values(kStepSize, "");
+  MemoryPageSource source;
+  for (std::span rest = keys; !rest.empty(); rest = rest.subspan(kStepSize)) {
+    ASSERT_TRUE(store_sorted_entries(source, kTree, rest.first(kStepSize), values, /*new_stamp=*/{},
+                                     LeafFill::kWithReserve));
+    source.post_splits();
+  }
+  const std::size_t page_count = source.pages.size();
+  const std::size_t bytes = (Page::kEntryOverhead + keys[0].size()) * kRowCount;
+  EXPECT_LT(page_count * Page::kCapacity, bytes * 6 / 5);
+
+  for (int row = 0; row < kRowCount; row += 12) {
+    put(source, fmt::format("{:012}1", row), "");
+  }
+  EXPECT_EQ(source.pages.size(), page_count);
 }
 
 TEST(BtreeTest, HeightIsLogarithmicForLongKeysInAnyOrder) {

@@ -301,7 +301,8 @@ Result<void> PageTransaction::apply_sorted_writes(
     }
     if (keys.empty() || (!is_last_of_tree && keys.size() < kSortedWritesPerStep)) continue;
     TRY(restructure(write.tree, [&](PageSource& source) {
-      return store_sorted_entries(source, write.tree, keys, values, std::exchange(new_stamp, {}));
+      return store_sorted_entries(source, write.tree, keys, values, std::exchange(new_stamp, {}),
+                                  write.is_row ? LeafFill::kFull : LeafFill::kWithReserve);
     }));
     keys.clear();
     values.clear();
