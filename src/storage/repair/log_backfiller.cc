@@ -109,7 +109,8 @@ void LogBackfiller::start_request(Slot slot) {
     send_request(log, *log.request);
   };
   log.request = {.message = std::move(message)};
-  context_.get_loop().schedule(pacer_.get_next_request_time() - context_.get_time(), send);
+  const NodeId source = context_.get_placement().get_log_replicas(slot).at(log.source_index);
+  context_.get_loop().schedule(pacer_.get_next_request_time(source) - context_.get_time(), send);
 }
 
 void LogBackfiller::send_request(const Log& log, Request& request) {

@@ -18,9 +18,10 @@ void PageTransfer::request_pages(PageRange pages, const Snapshot& since, SourceF
   const Nonce nonce = context_.get_loop().generate_random();
   const MonotonicTime now = context_.get_time();
   request_ = {.message = {.nonce = nonce, .pages = pages, .since = since},
-              .is_source = std::move(is_source),
-              .start_time = std::max(shared_.pacer.get_next_request_time(), next_request_time_)};
-  if (!choose_source()) return;
+              .is_source = std::move(is_source)};
+  const std::optional<NodeId> source = choose_source();
+  if (!source) return;
+  request_->start_time = std::max(shared_.pacer.get_next_request_time(*source), next_request_time_);
   context_.get_loop().schedule(request_->start_time - now, [this, nonce] {
     if (is_current(nonce)) send_request();
   });
