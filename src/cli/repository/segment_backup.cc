@@ -1,5 +1,7 @@
 #include "cli/repository/segment_backup.h"
 
+#include <sys/resource.h>
+
 #include <thread>
 
 #include "cli/repository/segment_workers.h"
@@ -16,6 +18,7 @@ constexpr auto kProgressTimeout = std::chrono::minutes(5);
 // A file ends at either limit, so that an interrupted incremental backup loses little too.
 constexpr std::size_t kFileBytes = std::size_t{8} << 20U;
 constexpr std::size_t kScansPerFile = 1024;
+constexpr int kCopyNiceness = 15;
 
 // Tries the replicas until one answers.
 Result<ReadPagesReply> read_pages(BackupJob& job, ControlClient& client, PageId first_page,
@@ -63,8 +66,22 @@ Result<PageFile> scan_pages(BackupJob& job, ControlClient& client, PageRange rem
   return file;
 }
 
-Result<void> write_page_file(BackupJob& job, ControlClient& client, PageRange remaining,
-                             const std::stop_token& stop) {
+// Comparing the stored file with the verified one is cheaper than building its pages again.
+Result<PageFileEntry> store_page_file(BackupJob& job, const PageFile& file) {
+  const std::filesystem::path path =
+      job.repository.get_page_file_path(job.number, file.range.first);
+  TRY(write_record(job.lock, path, file));
+  const PageFile stored =
+      TRY(job.repository.read_page_file(job.number, job.start, file.range.first));
+  const std::optional<std::uint64_t> size = TRY(job.repository.get_storage().find_file_size(path));
+  if (!size || encode(stored) != encode(file)) {
+    return make_damaged_file_error(path, "it differs from what was written");
+  }
+  return PageFileEntry{file.range, *size};
+}
+
+Result<VerifiedPageFile> write_page_file(BackupJob& job, ControlClient& client, PageRange remaining,
+                                         const std::stop_token& stop) {
   // Each attempt is shorter, so that a writer that restarts repeatedly does not starve the backup.
   for (std::size_t max_scan_count = kScansPerFile;;) {
     const LogHeaders initial_headers = job.history.get_headers();
@@ -74,8 +91,7 @@ Result<void> write_page_file(BackupJob& job, ControlClient& client, PageRange re
       TRY(verify_block(block, origins));
     }
     if (TRY(job.history.confirm_origins(origins, initial_headers, stop))) {
-      return write_record(job.lock, job.repository.get_page_file_path(job.number, remaining.first),
-                          std::move(file));
+      return VerifiedPageFile{TRY(store_page_file(job, file)), origins};
     }
     max_scan_count = std::max<std::size_t>(file.blocks.size() / 2, 1);
   }
@@ -85,6 +101,9 @@ Result<void> write_page_file(BackupJob& job, ControlClient& client, PageRange re
 
 Result<std::vector<VerifiedPageFile>> back_up_segment(BackupJob& job, SegmentId segment,
                                                       const std::stop_token& stop) {
+  // These threads saturate the machine. An archiver that fell behind would get a gap, which fails
+  // the backup. On Linux, this affects only the calling thread.
+  setpriority(PRIO_PROCESS, 0, kCopyNiceness);
   ControlClient client(job.credentials);
   std::vector<VerifiedPageFile> files;
   for (PageId first_page = get_first_page(segment); get_segment(first_page) == segment;
@@ -94,8 +113,7 @@ Result<std::vector<VerifiedPageFile>> back_up_segment(BackupJob& job, SegmentId 
     if (file) {
       ++job.reused_file_count;
     } else {
-      TRY(write_page_file(job, client, {first_page, get_last_page(segment)}, stop));
-      file = verify_page_file(job.repository, job.number, job.start, first_page);
+      file = write_page_file(job, client, {first_page, get_last_page(segment)}, stop);
     }
     files.push_back(TRY(file));
   }
