@@ -129,6 +129,8 @@ void add_load_options(CLI::App& command, LoadOptions& options) {
       ->check(CLI::Range(1, 1000));
   command.add_option("--part", options.part_index, "Index of this process among them, from 0")
       ->check(CLI::NonNegativeNumber);
+  command.add_flag("--resume", options.is_resumed,
+                   "Skip the batches that an interrupted --step rows has committed");
   command.add_flag_callback(
       "--not-valid", [&options] { options.validates_foreign_keys = false; },
       "Add foreign keys without scanning the loaded rows");

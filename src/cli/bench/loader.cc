@@ -83,7 +83,11 @@ Result<void> load_range(client::Connection& connection, const TableData& table, 
          row_index < batch_end && batch.size() < kBatchBytes; ++row_index) {
       batch += table.format_row(row_index, generator.draw_variables());
     }
-    TRY(copy_batch(connection, table, batch));
+    // Batches are atomic, and have the same rows in every load.
+    if (Result<void> result = copy_batch(connection, table, batch);
+        !result && !(options.is_resumed && result.error()->code == ErrorCode::kUniqueViolation)) {
+      return result;
+    }
     progress.record_batch(table, batch.size());
   }
   return {};
@@ -123,6 +127,12 @@ Result<Ledger> load_database(const std::vector<std::string>& dsns, const LoadOpt
                       options.part_index, options.part_count);
   }
   Workload workload = TRY(build_workload(options.features));
+  if (options.is_resumed && (options.step != LoadStep::kRows ||
+                             !std::ranges::all_of(workload.tables, &TableData::has_unique_key))) {
+    return make_error(
+        ErrorCode::kInvalidParameterValue,
+        "--resume requires --step rows, and a mix whose tables all have a unique key");
+  }
   for (std::string& statement : workload.constraints) {
     if (!options.validates_foreign_keys && absl::StrContains(statement, "FOREIGN KEY"))
       statement += " NOT VALID";

@@ -26,6 +26,8 @@ struct LoadOptions {
   int part_count = 1;
   // If false, foreign keys are added as NOT VALID, which saves a scan for each.
   bool validates_foreign_keys = true;
+  // Skips the batches whose keys exist.
+  bool is_resumed = false;
 };
 
 // Creates and fills the workload's tables, which must not exist. Region r uses DSN r mod N,

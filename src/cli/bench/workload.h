@@ -24,6 +24,8 @@ struct TableData {
   // Returns the lines for row_index in COPY text format, usually one. The variables of a row_index
   // have the same tracking_code in every table of a region.
   std::function<std::string(std::int64_t row_index, const Variables&)> format_row;
+  // Whether a repeated row fails with 23505.
+  bool has_unique_key = true;
 };
 
 struct TransactionClass {

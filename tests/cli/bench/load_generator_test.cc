@@ -116,6 +116,21 @@ TEST_F(LoadGeneratorTest, PartsOfALoadAddUpToTheWholeDatabase) {
   EXPECT_THAT(find_violations(), IsEmpty());
 }
 
+TEST_F(LoadGeneratorTest, ResumedLoadSkipsTheCommittedBatches) {
+  LoadOptions options{.scale = 1, .region_count = 2, .step = LoadStep::kSchema};
+  ASSERT_TRUE(is_success(load_database(dsns_, options)));
+  options.step = LoadStep::kRows;
+  options.part_count = 2;
+  ASSERT_TRUE(is_success(load_database(dsns_, options)));
+  options.part_count = 1;
+  ASSERT_FALSE(load_database(dsns_, options));
+
+  execute_sql("DELETE FROM shipments WHERE region_id = 1 AND shipment_id >= 1000");
+  options.is_resumed = true;
+  ledger_ = load_database(dsns_, options).value();
+  EXPECT_THAT(find_violations(), IsEmpty());
+}
+
 TEST_F(LoadGeneratorTest, PurgedEventsStayAccountedFor) {
   ledger_ =
       load_database(dsns_,
