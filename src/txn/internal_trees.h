@@ -10,10 +10,12 @@ namespace quorate {
 inline constexpr TreeId kDroppedTreeListTree{(std::uint64_t{1} << 32U) + 1};
 // Separate, so that freeing pages never conflicts with a transaction that drops a tree.
 inline constexpr TreeId kDroppedTreeProgressTree{(std::uint64_t{1} << 32U) + 2};
-// See SpillRegistry. The list of slot 0, which earlier releases used for all slots.
+// See SpillRegistry. The first list of slot 0, which earlier releases used for all slots.
 inline constexpr TreeId kSpilledPageTree{(std::uint64_t{1} << 32U) + 3};
-constexpr TreeId get_spilled_page_tree(std::uint8_t slot) {
-  return slot == 0 ? kSpilledPageTree : TreeId{(std::uint64_t{1} << 32U) + 512 + slot};
+inline constexpr std::size_t kSpillListsPerSlot = 8;
+constexpr TreeId get_spilled_page_tree(std::uint8_t slot, std::size_t list_index) {
+  const std::uint64_t offset = slot * kSpillListsPerSlot + list_index;
+  return offset == 0 ? kSpilledPageTree : TreeId{(std::uint64_t{1} << 32U) + 512 + offset};
 }
 // One encoded membership, in numbered chunks.
 inline constexpr TreeId kMembershipTree{(std::uint64_t{1} << 32U) + 4};

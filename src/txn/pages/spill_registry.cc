@@ -51,7 +51,12 @@ void SpillRegistry::wait_for_lagging_replicas() const {
 
 Result<void> SpillRegistry::register_pages(TreeId commit_marker, const std::vector<PageId>& pages,
                                            std::uint64_t recovery_count) {
-  open_commit_markers_.insert(commit_marker);
+  const auto [marker, is_new] = open_commit_markers_.try_emplace(commit_marker);
+  if (is_new) {
+    marker->second =
+        get_spilled_page_tree(get_writer_epoch().slot, next_list_index_++ % kSpillListsPerSlot);
+  }
+  const TreeId list = marker->second;
   wait_for_lagging_replicas();
   return Runner(services_).run_prerequisite([&](PageTransaction& transaction) -> Result<void> {
     // F2: after a lost epoch, another process may have allocated the same ids for live pages.
@@ -61,8 +66,7 @@ Result<void> SpillRegistry::register_pages(TreeId commit_marker, const std::vect
     SpillEntry entry{.commit_marker = commit_marker, .writer_epoch = get_writer_epoch()};
     for (std::span rest = pages; !rest.empty(); rest = rest.subspan(entry.pages.size())) {
       entry.pages.assign(rest.begin(), std::ranges::next(rest.begin(), kPagesPerEntry, rest.end()));
-      TRY(transaction.put(get_spilled_page_tree(entry.writer_epoch.slot),
-                          make_spill_key(commit_marker, rest.front()), encode(entry)));
+      TRY(transaction.put(list, make_spill_key(commit_marker, rest.front()), encode(entry)));
     }
     return {};
   });
@@ -89,14 +93,19 @@ Result<std::optional<SpillEntry>> SpillRegistry::find_reclaimable_entry(Transact
 }
 
 Result<bool> SpillRegistry::reclaim_pages(PageTransaction& transaction) {
+  const std::size_t first_index = next_reclaimed_index_++;
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     const EntryHeader& applied = services_.writer.get_applier().get_applied(slot);
     const bool has_lost_writer =
         applied.kind == EntryKind::kCloseMarker && applied.position.epoch > 0;
-    if (slot != 0 && slot != get_writer_epoch().slot && !has_lost_writer) continue;
-    if (TRY(reclaim_pages(transaction, get_spilled_page_tree(slot)))) return true;
+    if (slot != get_writer_epoch().slot && !has_lost_writer) continue;
+    // The first list varies, so that a busy one does not starve the others.
+    for (std::size_t index = first_index; index < first_index + kSpillListsPerSlot; ++index) {
+      const TreeId list = get_spilled_page_tree(slot, index % kSpillListsPerSlot);
+      if (TRY(reclaim_pages(transaction, list))) return true;
+    }
   }
-  return false;
+  return reclaim_pages(transaction, kSpilledPageTree);
 }
 
 // Entries can be small, and a commit for each would tie the rate to the latency of the network.

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <vector>
 
@@ -13,8 +13,8 @@ class PageTransaction;
 struct TransactionServices;
 
 // The volume's list of the pages that large transactions have committed ahead of themselves, so
-// that those of a transaction that never commits can be freed. Each slot has its own tree, so
-// that loads through different writers do not conflict.
+// that those of a transaction that never commits can be freed. Each slot has several trees, which
+// its transactions use in turn, so that concurrent loads do not conflict.
 //
 // Each listed page has a *commit marker*: a tree that the transaction writes and does not spill.
 // The commit marker is therefore non-empty if and only if the transaction, and the part of it that
@@ -52,7 +52,10 @@ class SpillRegistry {
 
   TransactionServices& services_;
   std::size_t spill_page_count_;
-  absl::flat_hash_set<TreeId> open_commit_markers_;
+  // The list of each.
+  absl::flat_hash_map<TreeId, TreeId> open_commit_markers_;
+  std::size_t next_list_index_ = 0;
+  std::size_t next_reclaimed_index_ = 0;
   std::uint64_t lag_end_tick_ = 0;
 };
 

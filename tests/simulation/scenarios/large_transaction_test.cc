@@ -149,10 +149,10 @@ TEST_F(LargeTransactionTest, WriterHasItsOwnListAndEmptiesItInFewCommits) {
   const auto has_entries = [&](Slot slot) {
     bool is_found = false;
     const auto search = [&](RecordingTransaction& recording) -> Result<void> {
-      is_found = TRY(
-          recording.get_transaction()
-              .scan(get_spilled_page_tree(slot), {}, ScanDirection::kForward, ReadMode::kSnapshot)
-              ->advance());
+      is_found = TRY(recording.get_transaction()
+                         .scan(get_spilled_page_tree(slot, /*list_index=*/0), {},
+                               ScanDirection::kForward, ReadMode::kSnapshot)
+                         ->advance());
       return {};
     };
     commit(kWriterC, {.body = search, .options = {.is_strong = true}});
@@ -165,6 +165,27 @@ TEST_F(LargeTransactionTest, WriterHasItsOwnListAndEmptiesItInFewCommits) {
   EXPECT_TRUE(has_entries(1));
   run_for(1500ms);
   EXPECT_FALSE(has_entries(1));
+}
+
+TEST_F(LargeTransactionTest, ConcurrentLoadsOfOneWriterDoNotConflictOnTheList) {
+  const auto load = [](RecordingTransaction& recording) -> Result<void> {
+    TRY(fill_new_tree(recording.get_transaction(), /*row_count=*/1000));
+    return make_error(ErrorCode::kQueryCanceled, "canceled");
+  };
+  const auto measure_loads = [&](std::size_t load_count) {
+    const Time start_time = get_time();
+    std::vector<const TransactionRecord*> loads;
+    while (loads.size() < load_count) {
+      loads.push_back(&start(kWriterA, {.body = load}));
+    }
+    wait_until([&] { return std::ranges::all_of(loads, &TransactionRecord::has_ended); });
+    return get_time() - start_time;
+  };
+  const RuleId rule = delay<VoteRequest>({kWriterA}, kAnyNode, 200ms);
+  const Duration single_duration = measure_loads(1);
+  run_for(3s);
+  EXPECT_LT(measure_loads(6), 2 * single_duration);
+  remove_rule(rule);
 }
 
 TEST_F(LargeTransactionTest, OtherWritersDoNotReceiveItsSpilledPages) {
