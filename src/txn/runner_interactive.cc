@@ -271,7 +271,7 @@ Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, RetrySt
     retry_state.priority = services_.scheduler.make_priority();
   }
   RetryState placement{.priority = retry_state.priority,
-                       .turn_pages = list_turn_pages(placer.get_writes()),
+                       .turn_pages = list_turn_pages(placer.get_bulk_trees()),
                        .ticket = std::move(retry_state.ticket)};
   if (!transaction.get_options().is_replayed) placement.reads = transaction.get_reads();
   if (placement.ticket && placement.ticket->has_exclusive_turn()) {

@@ -11,6 +11,7 @@ constexpr PageId kFirstTurnPage{(std::uint64_t{1} << 32U) + 2048};
 constexpr std::uint64_t kTurnPageCount = 1021;
 
 constexpr std::size_t kMinBulkWriteCount = 64;
+constexpr std::size_t kMinBulkLeafCount = 8;
 constexpr std::uint32_t kMinTurnCount = 32;
 constexpr std::uint32_t kMaxTurnCount = 512;
 
@@ -26,15 +27,13 @@ bool is_turn_page(PageId page) {
          kTurnPageCount;
 }
 
-std::vector<PageId> list_turn_pages(std::span<const RowBuffer::Write* const> writes) {
-  std::vector<PageId> pages;
-  for (std::size_t index = 0; index + kMinBulkWriteCount <= writes.size(); ++index) {
-    const TreeId tree = writes[index]->tree;
-    if ((index == 0 || writes[index - 1]->tree != tree) &&
-        writes[index + kMinBulkWriteCount - 1]->tree == tree) {
-      pages.push_back(get_turn_page(tree));
-    }
-  }
+bool needs_turn_page(std::size_t write_count, std::size_t leaf_count) {
+  return write_count >= kMinBulkWriteCount && leaf_count >= kMinBulkLeafCount;
+}
+
+std::vector<PageId> list_turn_pages(std::span<const TreeId> trees) {
+  std::vector<PageId> pages(trees.size());
+  std::ranges::transform(trees, pages.begin(), get_turn_page);
   std::ranges::sort(pages);
   pages.erase(std::ranges::unique(pages).begin(), pages.end());
   return pages;

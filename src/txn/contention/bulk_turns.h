@@ -8,14 +8,18 @@
 #include <span>
 #include <vector>
 
-#include "txn/rows/row_buffer.h"
+#include "txn/transaction.h"
 
 namespace quorate {
 
 bool is_turn_page(PageId page);
 
-// Returns the turn pages, sorted, of the trees with many of writes, which are ordered by tree.
-std::vector<PageId> list_turn_pages(std::span<const RowBuffer::Write* const> writes);
+// Returns whether write_count writes to leaf_count existing leaves of a tree are a bulk placement.
+// An ascending run is not: its turns would serialize loaders that share no leaf.
+bool needs_turn_page(std::size_t write_count, std::size_t leaf_count);
+
+// Returns the turn pages of trees, sorted.
+std::vector<PageId> list_turn_pages(std::span<const TreeId> trees);
 
 // Makes transaction write those of claimed_pages that are turn pages.
 Result<void> write_turn_pages(Transaction& transaction, std::span<const PageId> claimed_pages);

@@ -35,16 +35,23 @@ void HeldLeaves::hold_leaves(std::span<const PageId> leaves) {
   }
 }
 
-Result<void> HeldLeaves::load_leaves(ReadView& view, TreeId tree,
-                                     std::span<const std::string_view> keys) {
-  if (keys.size() < kMinHeldKeyCount) return view.load_leaves(tree, keys);
+Result<std::size_t> HeldLeaves::load_leaves(ReadView& view, TreeId tree,
+                                            std::span<const std::string_view> keys) {
+  if (keys.size() < kMinHeldKeyCount)
+    return view.load_leaves(tree, keys).map([] { return std::size_t{0}; });
+  std::size_t leaf_count = 0;
+  PageId last_leaf = PageId::kNone;
   while (!keys.empty()) {
     const std::span next_keys = keys.first(std::min(keys.size(), kKeysPerLoad));
-    hold_leaves(TRY(list_leaves(view, tree, next_keys)));
+    const std::vector<PageId> leaves = TRY(list_leaves(view, tree, next_keys));
+    for (const PageId leaf : leaves) {
+      leaf_count += std::exchange(last_leaf, leaf) != leaf ? 1 : 0;
+    }
+    hold_leaves(leaves);
     TRY(view.load_leaves(tree, next_keys));
     keys = keys.subspan(next_keys.size());
   }
-  return {};
+  return leaf_count;
 }
 
 }  // namespace quorate

@@ -13,8 +13,10 @@ class HeldLeaves {
   HeldLeaves& operator=(const HeldLeaves&) = delete;
   ~HeldLeaves();
 
-  // Like ReadView::load_leaves, but holds the leaves if there are many keys.
-  Result<void> load_leaves(ReadView& view, TreeId tree, std::span<const std::string_view> keys);
+  // Like ReadView::load_leaves, but holds the leaves if there are many keys. Then returns their
+  // number, and otherwise 0.
+  Result<std::size_t> load_leaves(ReadView& view, TreeId tree,
+                                  std::span<const std::string_view> keys);
 
  private:
   void hold_leaves(std::span<const PageId> leaves);

@@ -7,6 +7,7 @@
 #include "btree/search.h"
 #include "btree/split.h"
 #include "txn/conflict_error.h"
+#include "txn/contention/bulk_turns.h"
 #include "txn/internal_trees.h"
 #include "txn/waiting/protected_reads.h"
 
@@ -58,7 +59,9 @@ Result<void> RowPlacer::load_leaves() {
     const TreeId tree = writes_[index]->tree;
     keys.push_back(writes_[index]->key);
     if (index + 1 < writes_.size() && writes_[index + 1]->tree == tree) continue;
-    TRY(held_leaves_.load_leaves(view_, tree, keys));
+    if (needs_turn_page(keys.size(), TRY(held_leaves_.load_leaves(view_, tree, keys)))) {
+      bulk_trees_.push_back(tree);
+    }
     keys.clear();
   }
   return {};

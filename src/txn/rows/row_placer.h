@@ -19,8 +19,8 @@ class RowPlacer {
   RowPlacer(TransactionServices& services, RowTransaction& transaction)
       : RowPlacer(services, transaction, transaction.get_writes().list_last_writes()) {}
 
-  // Ordered by tree and key.
-  [[nodiscard]] std::span<const RowBuffer::Write* const> get_writes() const { return writes_; }
+  // Returns the trees that need a turn page. Requires load_leaves.
+  [[nodiscard]] std::span<const TreeId> get_bulk_trees() const { return bulk_trees_; }
 
   // Returns whether place_rows does not yield, so that it can follow the undecided attempts.
   [[nodiscard]] bool is_atomic() const;
@@ -88,7 +88,9 @@ class RowPlacer {
   const Writer& writer_;
   RowTransaction& transaction_;
   ReadView& view_;
+  // Ordered by tree and key.
   std::vector<const RowBuffer::Write*> writes_;
+  std::vector<TreeId> bulk_trees_;
   HeldLeaves held_leaves_{services_.writer.get_reader()};
   std::optional<Conflict> conflict_;
   // The current placement has the schema version of the transaction, which saves taking the lock.

@@ -98,6 +98,37 @@ TEST_F(BulkPlacementTest, PlacementsThatAreNotAtomicTakeTurnsToo) {
   EXPECT_EQ(count_entries(), written_entry_count_);
 }
 
+TEST_F(BulkPlacementTest, AscendingRunsTakeNoTurnsAfterAConflict) {
+  const auto get_count = [](const char* probe) { return Probe::get_counts().at(probe); };
+  const std::uint64_t initial_turn_count = get_count("contention.wrote_turn_page");
+  const std::uint64_t initial_loss_count = get_count("txn.re_executed");
+  std::size_t finished_count = 0;
+  for (const NodeId writer : {kWriterA, kWriterB}) {
+    // Both runs start on the last leaf.
+    const auto load = [&, writer](RecordingTransaction&) -> Result<void> {
+      const auto runner = get_cluster().find_writer(writer)->engine.create_runner();
+      for (std::size_t row = 0; row < 10 * kEntriesPerBatch;) {
+        auto transaction = TRY(runner->begin({.requires_current_data = true}));
+        do {
+          TRY(transaction->write_derived(get_tree(0),
+                                         fmt::format("z{}/{:06}", get_node_index(writer), row),
+                                         std::string(100, 'x')));
+          ++written_entry_count_;
+        } while (++row % kEntriesPerBatch != 0);
+        TRY(runner->commit(std::move(transaction)));
+      }
+      ++finished_count;
+      return {};
+    };
+    start(writer, make_interactive({.body = load}));
+  }
+  wait_until([&] { return finished_count == 2; });
+
+  EXPECT_GT(get_count("txn.re_executed"), initial_loss_count);
+  EXPECT_EQ(get_count("contention.wrote_turn_page"), initial_turn_count);
+  EXPECT_EQ(count_entries(), written_entry_count_);
+}
+
 TEST_F(BulkPlacementTest, LoaderCommitsBesideSmallTransactionsThatIgnoreItsTurn) {
   bool is_loading = true;
   const auto update_repeatedly = [&](RecordingTransaction&) -> Result<void> {
