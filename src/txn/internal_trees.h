@@ -15,7 +15,7 @@ inline constexpr TreeId kSpilledPageTree{(std::uint64_t{1} << 32U) + 3};
 inline constexpr std::size_t kSpillListsPerSlot = 8;
 constexpr TreeId get_spilled_page_tree(std::uint8_t slot, std::size_t list_index) {
   const std::uint64_t offset = slot * kSpillListsPerSlot + list_index;
-  return offset == 0 ? kSpilledPageTree : TreeId{(std::uint64_t{1} << 32U) + 512 + offset};
+  return offset == 0 ? kSpilledPageTree : TreeId{(std::uint64_t{1} << 32U) + 7168 + offset};
 }
 // One encoded membership, in numbered chunks.
 inline constexpr TreeId kMembershipTree{(std::uint64_t{1} << 32U) + 4};

@@ -9,10 +9,10 @@ LogEntry make_streamed_entry(const LogEntry& entry, std::span<const MutableAttem
   for (const MutableAttemptRef& attempt : attempts) {
     if (attempt->is_spill) spills.push_back(attempt->get_sequence());
   }
-  if (spills.empty()) return entry;
+  if (spills.empty() && !may_have_loaded_pages(entry.attempts)) return entry;
   LogEntry streamed{.header = entry.header};
   for_each_attempt(entry.attempts, [&](AttemptRecords& attempt) {
-    // The records stay, because a writer must know which pages have been written (S9).
+    omit_loaded_pages(attempt);
     if (std::ranges::count(spills, attempt.sequence) > 0) {
       for (Record& record : attempt.records) {
         record.redo = kOmittedRedo;

@@ -2,15 +2,13 @@
 
 #include <span>
 
+#include "protocol/omitted_redo.h"
 #include "writer/attempt.h"
 
 namespace quorate {
 
-// Replaces the redo of spilled pages in the stream to other writers. It applies to no page, so a
-// writer that has such a page cached after all drops it.
-inline constexpr std::string_view kOmittedRedo = "\xFF";
-
-// Returns entry, which logs attempts, as it is sent to other writers.
+// Returns entry, which logs attempts, as it is sent to other writers: without the redo of spills
+// and of loaded pages.
 LogEntry make_streamed_entry(const LogEntry& entry, std::span<const MutableAttemptRef> attempts);
 
 }  // namespace quorate

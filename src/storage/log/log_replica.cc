@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/probe.h"
+#include "protocol/omitted_redo.h"
 #include "storage/record_filter.h"
 
 namespace quorate {
@@ -24,6 +25,19 @@ void remove_unstored_records(const Placement& placement, NodeId requester,
   for (LogEntry& entry : entries) {
     entry.attempts = filter_records(
         entry.attempts, [&](PageId page) { return placement.stores_page(requester, page); });
+  }
+}
+
+// A writer that has fallen behind a load could otherwise never catch up.
+void omit_redo_for_writer(std::vector<LogEntry>& entries) {
+  for (LogEntry& entry : entries) {
+    if (!may_have_loaded_pages(entry.attempts)) continue;
+    std::string attempts;
+    for_each_attempt(entry.attempts, [&](AttemptRecords& attempt) {
+      omit_loaded_pages(attempt);
+      encode_to(attempts, attempt);
+    });
+    entry.attempts = std::move(attempts);
   }
 }
 
@@ -260,6 +274,9 @@ void LogReplica::answer_fetches() {
     } else {
       reply.entries = entries.read_entries(previous_index, transfer_bytes_, false);
       remove_unstored_records(context_.get_placement(), requester, reply.entries);
+      if (std::ranges::count(context_.get_placement().get_writer_nodes(), requester) > 0) {
+        omit_redo_for_writer(reply.entries);
+      }
     }
     if (previous_index > request.after_index) {
       reply.skipped_through = entries.get_header(previous_index);

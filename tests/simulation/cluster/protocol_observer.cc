@@ -23,7 +23,9 @@ void ProtocolObserver::observe(const Envelope& envelope) {
   } else if (const auto* fetched = envelope.get_if<FetchReply>()) {
     if (fetched->skipped_through) record_chosen(fetched->slot, fetched->skipped_through->position);
     for (const LogEntry& entry : fetched->entries) {
-      check_copy(fetched->slot, entry, is_storage_node(envelope.destination));
+      const bool is_for_storage = is_storage_node(envelope.destination);
+      check_copy(fetched->slot, is_for_storage ? entry : restore_omitted_redo(fetched->slot, entry),
+                 is_for_storage);
       record_chosen(fetched->slot, entry.header.position);
     }
   } else if (const auto* copied = envelope.get_if<CopyLogReply>()) {

@@ -200,6 +200,21 @@ TEST_F(LargeTransactionTest, OtherWritersDoNotReceiveItsSpilledPages) {
   EXPECT_LT(streamed_bytes, kRowCount * kRowBytes / 10);
 }
 
+TEST_F(LargeTransactionTest, WriterThatMissesTheStreamDoesNotFetchItsPages) {
+  drop<ChosenEntry>({kWriterA}, {kWriterB});
+  std::size_t fetched_bytes = 0;
+  const RuleId rule = add_rule<FetchReply>(kAnyNode, {kWriterB}, [&](const Envelope& envelope) {
+    for (const LogEntry& entry : envelope.get_if<FetchReply>()->entries) {
+      fetched_bytes += entry.attempts.size();
+    }
+    return true;
+  });
+  commit(kWriterA, plan_bulk_load());
+  EXPECT_EQ(count_rows(kWriterB), kRowCount);
+  remove_rule(rule);
+  EXPECT_LT(fetched_bytes, kRowCount * kRowBytes / 10);
+}
+
 TEST_F(LargeTransactionTest, PageIdsThatASecondProcessHasReusedAreNotFreed) {
   bool may_continue = false;
   const auto allocate_and_spill = [&](RecordingTransaction& recording) -> Result<void> {
