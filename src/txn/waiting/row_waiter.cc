@@ -1,5 +1,6 @@
 #include "txn/waiting/row_waiter.h"
 
+#define XXH_INLINE_ALL
 #include <xxhash.h>
 
 #include "base/probe.h"
