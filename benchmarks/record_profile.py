@@ -16,6 +16,7 @@ from servers import create_directory, run_process, start_quorate
 WORKLOADS = [
     ("", "application", ["", "--set quorate.on_conflict=replay", "--isolation read-committed"]),
     ("--writers 2 --writer-threads 2 --tls --cache-mb 32", "application", [""]),
+    ("--zone-rtt-ms 1", "services", ["", "", "--set quorate.on_conflict=wait"]),
     ("", "freight", [""]),
 ]
 

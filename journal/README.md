@@ -38,6 +38,8 @@ Each decision has its problem, the options with their numbers, and what failed. 
 | [The length of a turn](decisions/turns.md) | In use |
 | [What a turn covers](decisions/turn-scope.md) | Extended by the opening statement |
 | [Turns that start at the opening statement](decisions/opening-statement.md) | In use |
+| [The tail of `services`, and the order of turns](decisions/turn-order.md) | In use |
+| [Waiting for rows](decisions/waiting.md) | In use, by opt-in |
 | [Waiting for open transactions](decisions/open-writes.md) | Removed |
 | [Contention splits](decisions/contention-splits.md) | In use |
 | [Indexes on time](decisions/sharded-indexes.md) | Extended by shard markers |
@@ -91,6 +93,7 @@ Each decision has its problem, the options with their numbers, and what failed. 
 | [Measuring against peers](decisions/peers.md) | Findings on an earlier build |
 | [Every interface against PostgreSQL](decisions/interfaces.md) | Findings on an earlier build |
 | [Power loss and throughput on separate machines](decisions/separate-machines.md) | Findings on an earlier build |
+| [Loading and serving 200 GB](decisions/large-run.md) | Findings |
 | [An independent review](decisions/review.md) | Findings on an earlier build |
 | [Review of the fault tests that were relaxed before commit `9e4685c`](decisions/review-of-relaxed-tests.md) | Findings on an earlier build |
 | [Four cluster tests failed in one run under ASan](decisions/tests-that-failed-under-asan.md) | Findings on an earlier build |
@@ -107,6 +110,10 @@ Each decision has its problem, the options with their numbers, and what failed. 
 | [Schemas, sizes and statement statistics](decisions/namespaces.md) | In use |
 | [pg_dump and pg_restore](decisions/pg-dump.md) | In use |
 | [Queries that scanned a whole table](decisions/planner-gaps.md) | In use |
+| [Partitioning](decisions/partitioning.md) | In use |
+| [The change feed](decisions/change-feed.md) | In use |
+| [`LISTEN`, `NOTIFY` and `LOCK TABLE`](decisions/notifications.md) | In use |
+| [Temporary tables](decisions/temporary-tables.md) | Not built |
 | [Nested statements and PL/pgSQL](decisions/plpgsql.md) | In use |
 | [Sharing plans between unprepared statements](decisions/query-templates.md) | In use |
 | [Choosing indexes and join methods at run time](decisions/run-time-plan-choices.md) | In use |

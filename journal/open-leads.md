@@ -57,16 +57,6 @@ related bug. The confirmed open bugs are the [known issues](../docs/known-issues
 | Backups | If `ALTER DOMAIN` makes a view's composite literal or a cast in a `CHECK` invalid, a logical restore loads every row but reports that statement |
 | Portals | `FETCH` from a bound but unexecuted `RETURNING` portal is described as `NoData`, or gets `0A000` |
 
-## Routines that differed from PostgreSQL 18, mostly seen once
-
-- A cursor over a reading VOLATILE function is buffered before a later write, so its later rows miss that write.
-- RETURN QUERY whose error is caught discards the rows before the error. PostgreSQL keeps them.
-- `sum(f(id)), sum(f(id))` calls a VOLATILE f once per row, not twice.
-- CREATE TABLE AS from a function's domain column does not enforce the domain. Inside a routine, a domain parameter gives 42725 between overloads on the domain and its base type.
-- No 21000 if ON CONFLICT DO UPDATE meets a row that a nested statement wrote. No 27000 if the nested UPDATE left the row's value equal.
-- In SELECT f(id) ... FOR UPDATE where f changes the scanned rows, f runs only for rows that get locked. PostgreSQL runs it before the lock.
-- A session advisory lock that only the replay of a function acquires stays held after that replay fails with 40001.
-
 ## From reading the code
 
 - An upgrade from 0.1.0 needs `force-restart` if two replicas lag and two WALs were truncated after their checkpoints.
@@ -90,6 +80,8 @@ related bug. The confirmed open bugs are the [known issues](../docs/known-issues
 - With more than six nodes, a returning node reads up to `log_retention_mb` before it votes.
 - A load of random keys into an uncached sharded index does not overlap its page fetches.
 - The reservation of a lost lock guard's leaf has no test, because its only symptom is a stall.
+- `COPY` into a partitioned table does not prefetch the partitions' unique keys, and `ATTACH` scans even if a `CHECK` implies the bounds.
+- psql's `\dP+` needs `pg_size_pretty(numeric)`, and pgcli's list of functions needs arrays that start at 0.
 
 ## Tests
 
