@@ -179,11 +179,8 @@ Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& optio
   fiber_.set_restartable_view(outer_view);
   if (options.waits_for_rows && row_waiter_->has_all_turns()) transaction->declare_row_turns();
   if (result && transaction->is_plain_read() && !retry_state.ticket) return Outcome();
-  // An ordinary execution prepares its attempt before it takes the lock.
-  if (!result || !transaction->has_pages() || transaction->is_long() ||
-      transaction->get_view().needs_restart()) {
-    writer_.get_monitor().hold();
-  }
+  // A short execution prepares its attempt, or waits for its predecessors, without the lock.
+  if (transaction->is_long()) writer_.get_monitor().hold();
   if (!result && depends_on_data(result)) {
     // The client can act on the failure, although nothing commits (W15).
     if (Result<bool> is_late = transaction->publish_rollback(services_); !is_late) {

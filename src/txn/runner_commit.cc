@@ -16,6 +16,8 @@ using std::chrono_literals::operator""ms;
 constexpr Priority kCascadeSeniority = Duration(250ms).count() * kSlotCount;
 constexpr Duration kSchemaChangeTimeout = 15'000ms;
 constexpr Duration kInterruptDelay = 100ms;
+// A longer wait needs the writer's lock, to notice a shutdown.
+constexpr Duration kUnlockedWaitTimeout = 100ms;
 
 Failure make_unknown_outcome_error(std::string_view cause) {
   return make_error(ErrorCode::kOutcomeUnknown, "the outcome of the commit is unknown: {}", cause);
@@ -30,21 +32,17 @@ Result<Runner::Outcome> Runner::try_commit(PreparedAttempt& prepared, RetryState
   const Predecessors predecessors = attempt.has_writes() ? Predecessors() : attempt.predecessors;
   std::optional<Outcome> outcome;
   if (attempt.is_empty()) {
-    writer_.get_monitor().hold();
-    outcome = check();
-    if (outcome) return std::move(*outcome);
     retry_state.ticket.reset();
     if (TRY(wait_for_predecessors(predecessors))) return Outcome{.kind = kCommitted};
     prepared.abort_cause = AbortCause::kPredecessorAborted;
   }
   fiber_.submit_and_wait(attempt, [&] {
-    if (!attempt.is_empty()) outcome = check();
+    outcome = check();
     if (!outcome) outcome = try_submit(prepared, retry_state);
     return !outcome;
   });
   if (outcome && outcome->awaits_predecessors) {
     PROBE("feed.waited_for_speculation");
-    writer_.get_monitor().hold();
     TRY(wait_for_predecessors(attempt.predecessors));
   }
   if (outcome) return std::move(*outcome);
@@ -165,7 +163,12 @@ Result<void> Runner::wait_for_commit(const AttemptRef& attempt_ref) {
 Result<bool> Runner::wait_for_predecessors(std::span<const Predecessor> predecessors) {
   for (const Predecessor& predecessor : predecessors) {
     const Attempt& attempt = *predecessor.attempt;
-    fiber_.wait_with_shutdown_timeout(attempt.get_waiters(), [&] { return attempt.has_result(); });
+    if (!attempt.has_result()) fiber_.wait_for_outcome(predecessor.attempt, kUnlockedWaitTimeout);
+    if (!attempt.is_committed() || !writer_.get_reader().is_published(attempt)) {
+      const MonitorScope lock = writer_.acquire_lock();
+      fiber_.wait_with_shutdown_timeout(attempt.get_waiters(),
+                                        [&] { return attempt.has_result(); });
+    }
     if (predecessor.is_stale()) return false;
     if (!attempt.is_committed()) {
       return make_error(ErrorCode::kUnavailable, "this writer's log has no quorum");

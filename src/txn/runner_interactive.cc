@@ -26,7 +26,6 @@ Result<void> run_without_expiry(ContentionScheduler::Ticket* ticket,
 }  // namespace
 
 Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& options) {
-  const MonitorScope lock = writer_.acquire_lock_if(retry_state_.is_retry);
   const MergeScheduler::Token registration =
       options.requires_current_data ? services_.merges.wait_for_merge(fiber_) : nullptr;
   TransactionOptions effective_options = options;
@@ -63,7 +62,7 @@ Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& opt
 }
 
 Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
-  const MonitorScope lock = writer_.acquire_lock_if(retry_state_.ticket != nullptr);
+  const MonitorScope lock = writer_.acquire_unshared_lock();
   RetryState retry_state = take_current_state();
   auto& rows = dynamic_cast<RowTransaction&>(*transaction);
   record_duration(rows, retry_state);
@@ -267,6 +266,7 @@ Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, RetrySt
 
   RowPlacer placer(services_, transaction);
   TRY(run_without_expiry(retry_state.ticket.get(), [&] { return placer.load_leaves(); }));
+  if (retry_state.ticket) monitor.hold();
   if (!retry_state.has_reserved && retry_state.is_small()) {
     retry_state.priority = services_.scheduler.make_priority();
   }
@@ -302,7 +302,12 @@ Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, RetrySt
         return write_turn_pages(target, placement.pages);
       });
   if (is_bulk) bulk_turn_policy_.record_placement(/*has_queued=*/!placement.pages.empty());
-  if (result) return Outcome{.kind = Outcome::Kind::kCommitted};
+  if (result) {
+    if (placement.ticket) {
+      monitor.dispatch_task([ticket = std::move(placement.ticket)]() mutable { ticket.reset(); });
+    }
+    return Outcome{.kind = Outcome::Kind::kCommitted};
+  }
   if (!placer.get_conflict() || result.error()->code != ErrorCode::kSerializationFailure) {
     return Failure(std::move(result.error()));
   }

@@ -45,9 +45,10 @@ class Writer final : private MessageReceiver,
 
   // Holds the writer's lock until the result is destroyed, except while the fiber is suspended.
   [[nodiscard]] MonitorScope acquire_lock() const { return MonitorScope(&monitor_); }
-  // Like acquire_lock, but unless is_required, a lock that threads share stays as it is.
-  [[nodiscard]] MonitorScope acquire_lock_if(bool is_required) const {
-    return MonitorScope(is_required || !monitor_.is_shared() ? &monitor_ : Monitor::find_held());
+  // Like acquire_lock if the writer has one thread. Otherwise it only releases the lock if the
+  // caller takes it meanwhile.
+  [[nodiscard]] MonitorScope acquire_unshared_lock() const {
+    return MonitorScope(monitor_.is_shared() ? Monitor::find_held() : &monitor_);
   }
   [[nodiscard]] Monitor& get_monitor() const { return monitor_; }
 
