@@ -1,7 +1,6 @@
 #include "txn/sharded_trees.h"
 
 #include "btree/search.h"
-#include "btree/tree_cursor.h"
 #include "txn/rows/row_transaction.h"
 #include "txn/transaction_internals.h"
 
@@ -30,13 +29,26 @@ Result<std::size_t> count_stored_keys(TreeReader& reader, TreeId tree, std::stri
                                       Shard first_shard) {
   std::size_t count = 0;
   for (Shard shard = first_shard; shard < kShardCount;) {
-    TreeCursor cursor(reader, tree, {.begin = make_shard_key(shard, key)}, ScanDirection::kForward);
-    for (;; ++count) {
-      if (!TRY(cursor.advance([](const PageHandle&) {}))) return count;
-      if (get_shard(cursor.get_key()) != shard || get_logical_key(cursor.get_key()) != key) break;
+    const std::string prefix = make_shard_key(shard, key);
+    auto [leaf, index] = TRY(find_position(reader, tree, prefix));
+    // The high key stands for the entries of the later leaves, which then need not be read.
+    std::string_view next_key;
+    while (true) {
+      const Page& image = *leaf.image;
+      const bool is_at_end = index == image.get_entry_count();
+      if (is_at_end && image.get_right_sibling() == PageId::kNone) return count;
+      next_key = is_at_end ? image.get_high_key() : image.get_key(index);
+      if (!next_key.starts_with(prefix)) break;
+      if (is_at_end) {
+        leaf = TRY(read_linked_page(reader, leaf, image.get_right_sibling()));
+        index = 0;
+      } else {
+        ++count;
+        ++index;
+      }
     }
     // Skips the empty shards.
-    shard = std::max<Shard>(shard + 1, get_shard(cursor.get_key()));
+    shard = std::max<Shard>(shard + 1, get_shard(next_key));
   }
   return count;
 }
