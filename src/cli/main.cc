@@ -14,10 +14,11 @@
 // misses. Returning a free fragment to the kernel splits its huge page, so that waits two minutes.
 // A batch of commits allocates and frees hundreds of pages at once, and the default thread cache
 // holds 20. See journal/decisions/session-cache-misses.md.
+// By default, a small allocation would not use the large extents of platform/heap_prefaulter.h.
 // NOLINTNEXTLINE(*-non-const-global-variables)
 extern "C" const char* malloc_conf;
 const char* malloc_conf =
-    "thp:always,metadata_thp:always,dirty_decay_ms:120000,"
+    "thp:always,metadata_thp:always,dirty_decay_ms:120000,lg_extent_max_active_fit:16,"
     "tcache_nslots_small_min:1024,tcache_nslots_small_max:1024";
 
 // Null unless the binary is instrumented (cmake/profile.cmake).

@@ -18,6 +18,7 @@
 #include "node/cluster_file.h"
 #include "node/generation_registry.h"
 #include "node/metrics_server.h"
+#include "platform/heap_prefaulter.h"
 #include "platform/tcp.h"
 #include "platform/tcp_network.h"
 #include "runtime/completion_waiter.h"
@@ -301,6 +302,7 @@ void configure_process(const std::string& name) {
     limit.rlim_cur = limit.rlim_max;
     setrlimit(RLIMIT_NOFILE, &limit);
   }
+  enable_heap_prefaulting();
 }
 
 std::uint64_t count_entries(const Snapshot& snapshot) {

@@ -4,6 +4,8 @@
 
 #include <future>
 
+#include "platform/heap_prefaulter.h"
+
 namespace quorate {
 
 LoopThread::LoopThread(const char* name, std::size_t core_count) {
@@ -11,6 +13,7 @@ LoopThread::LoopThread(const char* name, std::size_t core_count) {
   const std::future<void> loop_creation = promise.get_future();
   thread_ = std::thread([this, name, core_count, promise = std::move(promise)]() mutable {
     pthread_setname_np(pthread_self(), name);
+    enable_heap_prefaulting();
     loop_ = std::make_unique<EpollEventLoop>(core_count);
     promise.set_value();
     loop_->run_until([this] { return is_stopping_; });
