@@ -306,6 +306,21 @@ struct ChosenEntry {
   LogEntry entry;
 };
 
+// Asks another writer to stream its entries as EarlyEntry and ChosenNotice for a while (S11).
+struct EarlyStreamRequest {};
+
+// May never be chosen.
+struct EarlyEntry {
+  Slot slot = 0;
+  LogEntry entry;
+};
+
+// The entries of position's epoch up to position are chosen.
+struct ChosenNotice {
+  Slot slot = 0;
+  LogPosition position;
+};
+
 // Answered as soon as an entry after after_index is chosen.
 struct FetchRequest {
   Slot slot = 0;
@@ -368,6 +383,8 @@ struct SyncReply {
   // Complete only among the replicas of log kRegistrySlot. Any node marks the logs that it knows to
   // have entries.
   EpochRegistry registry;
+  // For a writer: those of the logs in last_positions that are not closed (S11).
+  std::vector<LogStatus> statuses;
 };
 
 // --- Pages ---
@@ -572,7 +589,7 @@ using Message =
                  RelayedPacket, LostEntryNotice, TickCountNotice, ForcedRestartNotice,
                  MembershipRequest, BackfillRequest, BackfillReply, DependencyReport, HealthRequest,
                  HealthReply, RegistrationRequest, RegistrationReply, RowClaimUpdate,
-                 RowClaimRequest, RowTurnNotice, RowQueueRequest, RowQueueReply>;
+                 RowClaimRequest, RowTurnNotice, RowQueueRequest, RowQueueReply, EarlyStreamRequest, EarlyEntry, ChosenNotice>;
 
 // What the network carries.
 struct Packet {

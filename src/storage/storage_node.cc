@@ -454,6 +454,7 @@ void StorageNode::dispatch(NodeId sender, SyncRequest& request) {
                   .is_serving_pages = is_serving_pages,
                   .last_positions = last_positions,
                   .registry = get_registry()};
+  if (request.wall_time != 0) reply.statuses = logs_.list_open_statuses();
   exchange_writer_time(sender, request, reply);
   context_.send(sender, reply);
 }

@@ -14,6 +14,7 @@ Engine::Engine(const Topology& topology, Slot slot, EngineOptions options, Event
   services_.limits = options.limits;
   services_.feed.options = options.feed;
   writer_.get_batch_timer().set_load_conditions(std::move(options.load_conditions));
+  writer_.get_watcher().set_min_round_count(options.early_stream_round_count);
 }
 
 void Engine::start() {

@@ -17,6 +17,7 @@ struct EngineOptions {
   // Older snapshots expire while a storage node has less free space than its reserve.
   Duration guaranteed_snapshot_age = kMaxSnapshotAge;
   BatchTimer::LoadConditions load_conditions;
+  std::uint64_t early_stream_round_count = CommitWatcher::kDefaultMinRoundCount;
   TransactionLimits limits;
   MembershipOptions membership;
   FeedOptions feed;

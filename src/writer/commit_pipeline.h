@@ -80,6 +80,7 @@ class CommitPipeline final : private VoteRound::Observer {
     return appender_.handle(sender, report);
   }
   void handle(const ForeignAbortNotice& notice);
+  void start_early_stream(NodeId writer) { appender_.start_early_stream(writer); }
   void handle_membership_change();
   void tick(bool is_quorum_answering, const NodeSet& answering_nodes);
 

@@ -17,6 +17,11 @@ constexpr std::size_t kMaxUnloggedStepCount = 64;
 // How long a commit notice may wait for the next votes or entry. It delays reads of the entry's own
 // pages from storage, and writers that get the entry from a log replica instead of the stream.
 constexpr Duration kMaxNoticeDelay = std::chrono::milliseconds(5);
+// An EarlyStreamRequest is repeated at every heartbeat.
+constexpr std::uint64_t kEarlyStreamTicks = 3 * kTicksPerHeartbeat;
+// How long a ChosenNotice may wait for the next entry. Its receiver usually learns the same from a
+// sync_logs round.
+constexpr Duration kMaxChosenNoticeDelay = std::chrono::milliseconds(1);
 
 // Until their commit notice arrives, read votes make the replicas reject other writers' writes.
 bool has_read_votes(const MutableAttemptRef& attempt) {
@@ -123,6 +128,35 @@ void LogAppender::append(EntryHeader header, std::vector<MutableAttemptRef> atte
   send_queued_notices();
   step_delay_.sample_clock(context_.get_loop());
   send_entry(pending_.back());
+  stream_early_entry(pending_.back());
+}
+
+void LogAppender::start_early_stream(NodeId writer) {
+  early_stream_end_ticks_[writer] = context_.get_tick_count() + kEarlyStreamTicks;
+}
+
+void LogAppender::stream_early_entry(PendingEntry& pending) {
+  const LogEntry& entry = pending.request.entry;
+  if (entry.get_bytes() > kMaxEarlyEntryBytes || step_delay_.is_active()) return;
+  std::ranges::copy_if(
+      other_writers_, std::back_inserter(pending.early_receivers), [&](NodeId writer) {
+        return context_.get_tick_count() < early_stream_end_ticks_.get_value(writer);
+      });
+  if (pending.early_receivers.empty()) return;
+  context_.send(pending.early_receivers,
+                EarlyEntry{slot_, make_streamed_entry(entry, pending.attempts)});
+}
+
+void LogAppender::stream_chosen_entry(const LogEntry& entry, const PendingEntry& pending) {
+  const bool is_urgent = std::ranges::any_of(pending.attempts, &Attempt::is_urgent);
+  context_.send(pending.early_receivers, ChosenNotice{slot_, pending.position},
+                is_urgent ? Duration::zero() : kMaxChosenNoticeDelay);
+  NodeList receivers;
+  std::ranges::copy_if(other_writers_, std::back_inserter(receivers), [&](NodeId writer) {
+    return std::ranges::count(pending.early_receivers, writer) == 0;
+  });
+  if (receivers.empty()) return;
+  context_.send(receivers, ChosenEntry{slot_, make_streamed_entry(entry, pending.attempts)});
 }
 
 void LogAppender::send_entry(PendingEntry& pending) {
@@ -178,6 +212,7 @@ std::optional<std::vector<MutableAttemptRef>> LogAppender::complete_entry(LogEnt
     }
     return std::nullopt;
   }
+  stream_chosen_entry(chosen, pending_.front());
   std::vector<MutableAttemptRef> attempts = std::move(pending_.front().attempts);
   pending_.pop_front();
   const bool has_batched_notices = !queued_notices_.empty();
@@ -189,7 +224,6 @@ std::optional<std::vector<MutableAttemptRef>> LogAppender::complete_entry(LogEnt
   } else {
     send_queued_notices(kMaxNoticeDelay);
   }
-  context_.send(other_writers_, ChosenEntry{slot_, make_streamed_entry(chosen, attempts)});
   return attempts;
 }
 

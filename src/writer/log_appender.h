@@ -47,10 +47,15 @@ class LogAppender {
   // or makes unknowable, and returns them.
   std::vector<MutableAttemptRef> complete_skipped_entries(const EntryHeader& header);
 
+  // Call with the sender of an EarlyStreamRequest.
+  void start_early_stream(NodeId writer);
+
   void handle_membership_change();
   void tick();
 
  private:
+  using NodeList = absl::InlinedVector<NodeId, kSlotCount>;
+
   struct PendingEntry {
     // The entry is moved out when it is chosen.
     AppendRequest request;
@@ -58,6 +63,8 @@ class LogAppender {
     std::vector<MutableAttemptRef> attempts;
     // The next epoch logs it again if this entry is lost.
     std::optional<ClockStep> clock_step;
+    // The writers that were sent the entry when it was appended.
+    NodeList early_receivers;
     bool is_chosen = false;
     std::uint64_t append_tick = 0;
     std::uint64_t resend_tick = 0;
@@ -67,6 +74,8 @@ class LogAppender {
   // Makes the next notices show a gap to every node that has not applied the entry at index.
   void reset_back_links(LogIndex index);
   void send_entry(PendingEntry& pending);
+  void stream_early_entry(PendingEntry& pending);
+  void stream_chosen_entry(const LogEntry& entry, const PendingEntry& pending);
   void queue_commit_notices(const EntryHeader& header,
                             const std::vector<MutableAttemptRef>& attempts);
   void queue_commit_notice(std::size_t class_index, std::vector<AttemptSequence> sequences);
@@ -76,6 +85,7 @@ class LogAppender {
   const BatchTimer& batch_timer_;
   Slot slot_;
   std::vector<NodeId> other_writers_;
+  NodeArray<std::uint64_t> early_stream_end_ticks_;
   bool is_sending_ = false;
   EntryHeader last_header_;
   std::deque<PendingEntry> pending_;

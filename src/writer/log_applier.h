@@ -41,6 +41,11 @@ class LogApplier final : public LogConsumer {
   // Takes a chosen entry that may be a duplicate or follow a gap.
   void offer_entry(Slot slot, LogEntry entry);
 
+  [[nodiscard]] LogPosition get_received(Slot slot) const override {
+    return get_received_header(slot).position;
+  }
+  void receive_entry(Slot slot, LogEntry entry) override;
+
  private:
   struct Log {
     EntryHeader applied;
@@ -51,9 +56,6 @@ class LogApplier final : public LogConsumer {
   };
 
   [[nodiscard]] const EntryHeader& get_received_header(Slot slot) const;
-  [[nodiscard]] LogPosition get_received(Slot slot) const override {
-    return get_received_header(slot).position;
-  }
   [[nodiscard]] LowWaterMark get_low_water_mark(Slot slot) const override {
     return get_received_header(slot).low_water_mark;
   }
@@ -61,7 +63,6 @@ class LogApplier final : public LogConsumer {
     return logs_.at(slot).offered_index;
   }
   [[nodiscard]] bool needs_history() const override { return needs_history_; }
-  void receive_entry(Slot slot, LogEntry entry) override;
   void skip_through(Slot slot, const EntryHeader& header) override;
 
   void apply_ready_entries();

@@ -95,7 +95,10 @@ void Writer::handle_message(NodeId sender, std::string_view encoded) {
                           applier_.offer_entry(chosen.slot, std::move(chosen.entry));
                         },
                         [&](FetchReply& reply) { applier_.get_fetcher().handle(std::move(reply)); },
-                        [&](SyncReply& reply) { sync_.handle(sender, reply); },
+                        [&](EarlyStreamRequest& /*request*/) { pipeline_.start_early_stream(sender); },
+[&](EarlyEntry& early) { watcher_.handle(std::move(early)); },
+[&](ChosenNotice& notice) { watcher_.handle(notice); },
+[&](SyncReply& reply) { watcher_.handle(sender, reply); sync_.handle(sender, reply); },
                         [&](PageReply& reply) { page_fetcher_.handle(sender, reply); },
                         [&](TurnNotice& notice) {
                           if (notice.attempt) {
@@ -149,7 +152,10 @@ void Writer::tick() {
       send_heartbeat();
     }
   }
-  if (context_.is_heartbeat_tick()) send_snapshot_hold();
+  if (context_.is_heartbeat_tick()) {
+    send_snapshot_hold();
+    watcher_.handle_heartbeat(sync_.get_next_round());
+  }
   election_.tick();
   pipeline_.tick(sync_.has_quorum(), sync_.get_answering_nodes(kSilentReplicaTicks));
   if (is_available()) last_available_time_ = context_.get_time();

@@ -54,6 +54,7 @@ class Writer final : private MessageReceiver,
 
   [[nodiscard]] NodeContext& get_context() { return context_; }
   BatchTimer& get_batch_timer() { return batch_timer_; }
+  CommitWatcher& get_watcher() { return watcher_; }
   [[nodiscard]] const NodeContext& get_context() const { return context_; }
   [[nodiscard]] Slot get_slot() const { return slot_; }
 

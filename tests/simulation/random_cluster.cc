@@ -43,6 +43,7 @@ ClusterOptions draw_cluster_options(FaultProfile profile, Random& random) {
   if (random.draw_bool()) options.preemption_probability = random.draw_log_uniform(0.003, 0.2);
   // A seed has too few clients for the default. The lower thresholds keep a writer loaded.
   options.engine.load_conditions.min_attempt_count = random.draw_log_uniform(0.01, 4);
+  options.engine.early_stream_round_count = options.seed % 8;
   return options;
 }
 

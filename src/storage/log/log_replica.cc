@@ -69,9 +69,13 @@ LogReplica::LogReplica(NodeContext& context, Slot slot, WriteAheadLog& wal, Repl
   CHECK(replica_index_ < kReplicaCount);
 }
 
+const LogStatus* LogReplica::find_durable_status() const {
+  return restart_.is_active() && durable_status_ ? &*durable_status_ : nullptr;
+}
+
 std::optional<LogPosition> LogReplica::get_durable_position() const {
-  if (!restart_.is_active() || !durable_status_) return std::nullopt;
-  return durable_status_->last;
+  const LogStatus* const status = find_durable_status();
+  return status != nullptr ? std::optional(status->last) : std::nullopt;
 }
 
 bool LogReplica::is_closed() const {

@@ -22,8 +22,10 @@ class LogReplica {
   [[nodiscard]] LogRestart& get_restart() { return restart_; }
   [[nodiscard]] const LogRestart& get_restart() const { return restart_; }
 
-  // Returns the last durable position, or nothing until the replica is active.
+  // These return nothing until the replica is active.
+  [[nodiscard]] const LogStatus* find_durable_status() const;
   [[nodiscard]] std::optional<LogPosition> get_durable_position() const;
+  [[nodiscard]] bool is_closed() const;
 
   // E5: entries of an earlier release that the peers have dropped cannot be compared with theirs.
   // The restart skips them.
@@ -60,7 +62,6 @@ class LogReplica {
     ProcessId grantee = ProcessId::kNone;
   };
 
-  [[nodiscard]] bool is_closed() const;
   [[nodiscard]] ProcessId get_owner() const;
 
   void append_buffered_entries();

@@ -199,6 +199,16 @@ std::array<std::optional<LogPosition>, kSlotCount> LogStore::get_durable_positio
   return positions;
 }
 
+std::vector<LogStatus> LogStore::list_open_statuses() const {
+  std::vector<LogStatus> statuses;
+  statuses.reserve(replicas_.size());
+  for (const auto& [slot, replica] : replicas_) {
+    const LogStatus* const status = replica.find_durable_status();
+    if (status != nullptr && !replica.is_closed()) statuses.push_back(*status);
+  }
+  return statuses;
+}
+
 EpochRegistry LogStore::get_registry() const {
   EpochRegistry registry;
   for (const auto& [slot, log] : logs_) {

@@ -62,6 +62,8 @@ class LogStore {
   // See HistoryGuard::Storage::has_lost_log.
   [[nodiscard]] bool has_lost_log() const;
   [[nodiscard]] std::array<std::optional<LogPosition>, kSlotCount> get_durable_positions() const;
+  // Returns the durable statuses of the active replicas whose logs are not closed.
+  [[nodiscard]] std::vector<LogStatus> list_open_statuses() const;
   // Includes the retired logs, and entries that are not durable yet.
   [[nodiscard]] LogPositions get_last_positions() const;
   [[nodiscard]] RestartObstacles get_restart_obstacles() const;

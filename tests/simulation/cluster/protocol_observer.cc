@@ -20,6 +20,13 @@ void ProtocolObserver::observe(const Envelope& envelope) {
   } else if (const auto* streamed = envelope.get_if<ChosenEntry>()) {
     check_copy(streamed->slot, restore_omitted_redo(streamed->slot, streamed->entry));
     record_chosen(streamed->slot, streamed->entry.header.position);
+  } else if (const auto* early = envelope.get_if<EarlyEntry>()) {
+    // A script may have dropped every append of it.
+    if (logs_.at(early->slot).appended.contains(early->entry.header.position)) {
+      check_copy(early->slot, restore_omitted_redo(early->slot, early->entry));
+    }
+  } else if (const auto* notice = envelope.get_if<ChosenNotice>()) {
+    record_chosen(notice->slot, notice->position);
   } else if (const auto* fetched = envelope.get_if<FetchReply>()) {
     if (fetched->skipped_through) record_chosen(fetched->slot, fetched->skipped_through->position);
     for (const LogEntry& entry : fetched->entries) {
