@@ -73,11 +73,24 @@ std::int64_t get_float_rank(double number) {
   return number < 0 ? -magnitude : magnitude;
 }
 
+// The compiler vectorizes this loop, unlike a search that ends early.
+bool needs_escapes(std::string_view bytes) {
+  std::uint8_t min_byte = UINT8_MAX;
+  for (const char byte : bytes) {
+    min_byte = std::min(min_byte, static_cast<std::uint8_t>(byte));
+  }
+  return min_byte <= kEscape;
+}
+
 void append_string_key(std::string_view bytes, std::string& key) {
   append_byte(kSequenceHeader, key);
+  const bool has_escapes = needs_escapes(bytes);
   while (true) {
-    const auto* escaped = std::ranges::find_if(
-        bytes, [](char byte) { return static_cast<std::uint8_t>(byte) <= kEscape; });
+    const auto* const escaped =
+        has_escapes
+            ? std::ranges::find_if(
+                  bytes, [](char byte) { return static_cast<std::uint8_t>(byte) <= kEscape; })
+            : bytes.end();
     key += std::string_view(bytes.begin(), escaped);
     if (escaped == bytes.end()) break;
     append_byte(kEscape, key);
