@@ -80,10 +80,44 @@ A thread now allocates, touches and frees 4 MiB in the arena of each loop. In a 
 **The first version deadlocked.** It passed resident blocks to jemalloc through extent hooks. With any custom hooks, a new I/O thread blocked on a
 mutex of jemalloc 5.3 inside `free`, and so did the loop. Probably a hook call initializes the thread's state, and allocates, while that mutex is held.
 
+## Both changes on 32 cores
+
+Three SQL threads per writer, and the whole mix offered at 8,000/s. The variants ran in this order on each of three new databases. **The host was disturbed:** the virtual
+CPUs waited for it for 73 to 120 s in each 50 s. Every run had a backlog on the busy rows, with a p99 of 0.2 to 1.4 s, so only the first column of figures is reliable.
+
+| Variant | A round after its fourth reply, ms | Median ms | Server CPU µs/commit |
+|---|---|---|---|
+| Neither | 5.7; 2.6; 2.8 | 399; 51; 65 | 2,103; 1,919; 1,960 |
+| Prefaulting | 2.2; 1.9; 3.0 | 27; 24; 42 | 1,960; 1,884; 1,893 |
+| The early stream | 0.34; 0.52; 0.40 | 27; 30; 26 | 2,058; 1,892; 1,894 |
+| Both | 0.37; 0.44; 0.37 | 23; 28; 28 | 2,022; 1,986; 1,929 |
+| Both, and every writer counts as loaded | 0.83; 0.36; 0.17 | 38; 22; 13 | 1,834; 1,896; 1,773 |
+
+At 4,000 and 6,000/s, the first column was 0.1 to 0.3 ms in the least disturbed runs, against 0.9 ms without the early stream. The gain of prefaulting is not resolved here.
+The last row was not adopted, because its gain is within the noise. Urgent requests close most batches: ignoring their urgency took a writer from 0.6 batches per commit to 0.24,
+and the frames from 8 to 10 to 6 to 8.
+
+**A new database collapses first.** While its tables have few leaves, 8.7% of the transactions without shared rows got `40001` in a closed loop, and
+re-executions took the rate down to 4,340/s when 12,000 were offered. A profile showed no single cause.
+
 ## The search for markers
 
 Each insertion into an index on time searched the markers of every writer with an open-ended cursor, which went on through empty leaves, read
 ahead, and prefetched each leaf whole. That was 3.7% of a writer's CPU time. The search now stops at the high key of the key's leaf.
+
+## pgbench and sysbench
+
+`benchmarks/interfaces.py` on six cores of a busy machine, two runs each, with the changes above. The figures are Quorate's speed divided by PostgreSQL's.
+
+| Case | One SQL thread, the default there | `--writer-threads 5` |
+|---|--:|--:|
+| pgbench select-only; simple-update; tpcb-like | 1.34; 1.11; 0.81 | 1.75; 1.07; 1.04 |
+| sysbench point_select; read_only | 0.27; 0.24 | 1.05; 0.64 |
+| sysbench read_write; write_only | 0.59; 0.90 | 0.74; 0.82 |
+| sysbench update_index; insert | 1.14; 1.12 | 1.33; 1.32 |
+
+The worst ratios come from the thread count, which assumes that all six writers of the machine are busy. A writer that adds threads while its machine has idle cores
+is the next design to try. In `read_only`, 3% of the writer's time was a bytewise search for escapes in sort keys, which is now vectorized; its gain was not measured.
 
 ## Not built
 

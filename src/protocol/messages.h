@@ -578,18 +578,17 @@ struct RelayedPacket {
 };
 
 // The order of the alternatives is part of the wire format.
-using Message =
-    std::variant<VoteRequest, VoteReply, AbortNotice, CommitNotice, FenceRequest, FenceReply,
-                 ClaimUpdate, TurnNotice, AppendRequest, LogStatusReport, EpochRequest, EpochReply,
-                 Heartbeat, CopyLogRequest, CopyLogReply, RestartRequest, RestartReply, ChosenEntry,
-                 FetchRequest, FetchReply, SyncRequest, SyncReply, PageRequest, PageReply,
-                 CheckpointReport, CopyPagesRequest, CopyPagesReply, ForeignAbortNotice,
-                 WatchRequest, WatchReply, CheckpointRequest, MembershipNotice, MemberStatus,
-                 HandoverRequest, HandoverReply, PageComparison, SnapshotHold, LinkReport,
-                 RelayedPacket, LostEntryNotice, TickCountNotice, ForcedRestartNotice,
-                 MembershipRequest, BackfillRequest, BackfillReply, DependencyReport, HealthRequest,
-                 HealthReply, RegistrationRequest, RegistrationReply, RowClaimUpdate,
-                 RowClaimRequest, RowTurnNotice, RowQueueRequest, RowQueueReply, EarlyStreamRequest, EarlyEntry, ChosenNotice>;
+using Message = std::variant<
+    VoteRequest, VoteReply, AbortNotice, CommitNotice, FenceRequest, FenceReply, ClaimUpdate,
+    TurnNotice, AppendRequest, LogStatusReport, EpochRequest, EpochReply, Heartbeat, CopyLogRequest,
+    CopyLogReply, RestartRequest, RestartReply, ChosenEntry, FetchRequest, FetchReply, SyncRequest,
+    SyncReply, PageRequest, PageReply, CheckpointReport, CopyPagesRequest, CopyPagesReply,
+    ForeignAbortNotice, WatchRequest, WatchReply, CheckpointRequest, MembershipNotice, MemberStatus,
+    HandoverRequest, HandoverReply, PageComparison, SnapshotHold, LinkReport, RelayedPacket,
+    LostEntryNotice, TickCountNotice, ForcedRestartNotice, MembershipRequest, BackfillRequest,
+    BackfillReply, DependencyReport, HealthRequest, HealthReply, RegistrationRequest,
+    RegistrationReply, RowClaimUpdate, RowClaimRequest, RowTurnNotice, RowQueueRequest,
+    RowQueueReply, EarlyStreamRequest, EarlyEntry, ChosenNotice>;
 
 // What the network carries.
 struct Packet {

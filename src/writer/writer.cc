@@ -89,39 +89,42 @@ ReadState Writer::get_read_state() const {
 void Writer::handle_message(NodeId sender, std::string_view encoded) {
   std::optional<Message> message = context_.receive(sender, encoded);
   if (!message) return;
-  std::visit(Overloaded{[&](VoteReply& reply) { pipeline_.handle(sender, reply); },
-                        [&](LogStatusReport& report) { handle_status(sender, report); },
-                        [&](ChosenEntry& chosen) {
-                          applier_.offer_entry(chosen.slot, std::move(chosen.entry));
-                        },
-                        [&](FetchReply& reply) { applier_.get_fetcher().handle(std::move(reply)); },
-                        [&](EarlyStreamRequest& /*request*/) { pipeline_.start_early_stream(sender); },
-[&](EarlyEntry& early) { watcher_.handle(std::move(early)); },
-[&](ChosenNotice& notice) { watcher_.handle(notice); },
-[&](SyncReply& reply) { watcher_.handle(sender, reply); sync_.handle(sender, reply); },
-                        [&](PageReply& reply) { page_fetcher_.handle(sender, reply); },
-                        [&](TurnNotice& notice) {
-                          if (notice.attempt) {
-                            watcher_.watch_attempt(notice.author, *notice.attempt);
-                          }
-                          observer_.handle(sender, notice);
-                        },
-                        [&](RowTurnNotice& notice) { observer_.handle(sender, notice); },
-                        [&](RowClaimRequest& request) { observer_.handle(sender, request); },
-                        [&](RowQueueReply& reply) { observer_.handle(sender, std::move(reply)); },
-                        [&](WatchReply& reply) { watcher_.handle(sender, std::move(reply)); },
-                        [&](ForeignAbortNotice& notice) { pipeline_.handle(notice); },
-                        [&](MemberStatus& status) { observer_.handle(sender, std::move(status)); },
-                        [&](SnapshotHold& hold) { observer_.handle(sender, hold); },
-                        [&](EpochReply& reply) { election_.handle(sender, reply); },
-                        [&](RegistrationReply& reply) { election_.handle(sender, reply); },
-                        [&](FenceRequest& request) {
-                          if (phase_ != Phase::kOpen) return;
-                          context_.send(sender, FenceReply{request.replica, slot_, get_epoch(),
-                                                           pipeline_.create_fence(sender)});
-                        },
-                        [](auto& /*message_for_storage*/) {}},
-             *message);
+  std::visit(
+      Overloaded{
+          [&](VoteReply& reply) { pipeline_.handle(sender, reply); },
+          [&](LogStatusReport& report) { handle_status(sender, report); },
+          [&](ChosenEntry& chosen) { applier_.offer_entry(chosen.slot, std::move(chosen.entry)); },
+          [&](FetchReply& reply) { applier_.get_fetcher().handle(std::move(reply)); },
+          [&](EarlyStreamRequest& /*request*/) { pipeline_.start_early_stream(sender); },
+          [&](EarlyEntry& early) { watcher_.handle(std::move(early)); },
+          [&](ChosenNotice& notice) { watcher_.handle(notice); },
+          [&](SyncReply& reply) {
+            watcher_.handle(sender, reply);
+            sync_.handle(sender, reply);
+          },
+          [&](PageReply& reply) { page_fetcher_.handle(sender, reply); },
+          [&](TurnNotice& notice) {
+            if (notice.attempt) {
+              watcher_.watch_attempt(notice.author, *notice.attempt);
+            }
+            observer_.handle(sender, notice);
+          },
+          [&](RowTurnNotice& notice) { observer_.handle(sender, notice); },
+          [&](RowClaimRequest& request) { observer_.handle(sender, request); },
+          [&](RowQueueReply& reply) { observer_.handle(sender, std::move(reply)); },
+          [&](WatchReply& reply) { watcher_.handle(sender, std::move(reply)); },
+          [&](ForeignAbortNotice& notice) { pipeline_.handle(notice); },
+          [&](MemberStatus& status) { observer_.handle(sender, std::move(status)); },
+          [&](SnapshotHold& hold) { observer_.handle(sender, hold); },
+          [&](EpochReply& reply) { election_.handle(sender, reply); },
+          [&](RegistrationReply& reply) { election_.handle(sender, reply); },
+          [&](FenceRequest& request) {
+            if (phase_ != Phase::kOpen) return;
+            context_.send(sender, FenceReply{request.replica, slot_, get_epoch(),
+                                             pipeline_.create_fence(sender)});
+          },
+          [](auto& /*message_for_storage*/) {}},
+      *message);
 }
 
 void Writer::handle_membership_change() {
