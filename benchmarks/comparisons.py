@@ -7,6 +7,7 @@ HOT_ONE_SHOT = "--one-shot-classes hub_transfer,inspect"
 # A sixth of the application mix only reads, so this schedules 40,000 commits per second.
 APPLICATION_RATE = "--rate 48000"
 PAUSED = "--commit-pause-ms 5 --routing single"
+WAIT = "--set quorate.on_conflict=wait --retry never --routing random"
 UNLIMITED_TRIES = "--max-tries 1000000"
 POSTGRESQL_CLIENT_COUNTS = (48, 96, 192, 384)
 
@@ -81,6 +82,11 @@ COMPARISONS = {
                         for level in ("repeatable-read", "read-committed")],
                        # A transaction has about 30 round trips, which keeps the client busy.
                        f"{UNLIMITED_TRIES} --threads 16"),
+    "services-wait": Comparison("services", [Case("wait", WAIT)],
+                                [define_best_case("default", "--retry never")]),
+    "tpcc-wait": Comparison(
+        "tpcc", [define_best_case("wait", WAIT)],
+        [define_best_case("default", "--isolation read-committed --retry never")], "--threads 16"),
     "tpcc-functions": Comparison("tpcc-functions", [define_best_case("default")],
                                  [define_best_case("default", "--isolation read-committed")],
                                  UNLIMITED_TRIES),

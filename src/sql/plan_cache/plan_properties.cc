@@ -177,6 +177,11 @@ std::vector<const TableSchema*> list_scanned_tables(const Plan& plan) {
   return tables;
 }
 
+bool has_only_point_lookups(const Plan& plan) {
+  const auto scans = list_nodes<plan::TableScan>(plan);
+  return !scans.empty() && std::ranges::all_of(scans, &plan::TableScan::is_point_lookup);
+}
+
 bool skips_locked_rows(const Plan& plan) {
   return std::ranges::any_of(list_nodes<plan::TableScan>(plan),
                              &plan::TableScan::skips_locked_rows);

@@ -33,6 +33,9 @@ struct SettingReads {
 // Includes the tables of views. A table can appear several times.
 [[nodiscard]] std::vector<const TableSchema*> list_scanned_tables(const Plan& plan);
 
+// Returns whether the plan reads tables, and each only by whole unique keys.
+[[nodiscard]] bool has_only_point_lookups(const Plan& plan);
+
 [[nodiscard]] bool skips_locked_rows(const Plan& plan);
 [[nodiscard]] bool has_nowait_lock(const Plan& plan);
 

@@ -48,10 +48,18 @@ void TransactionController::choose_conflict_policy(TransactionOptions& options) 
 }
 
 bool TransactionController::may_use_rows(const CachedPlan& plan) const {
-  return context_.row_waiter != nullptr && is_interactive() && !context_.settings.is_read_only() &&
-         plan.kind != StatementKind::kRead &&
-         (plan.kind == StatementKind::kLocking || plan.plan->is_modifying ||
-          (plan.plan->calls_volatile_routine && plan.plan->uses_snapshot()));
+  if (context_.row_waiter == nullptr || !is_interactive() || context_.settings.is_read_only())
+    return false;
+  const Plan& query = *plan.plan;
+  if (plan.kind != StatementKind::kRead) {
+    return plan.kind == StatementKind::kLocking || query.is_modifying ||
+           (query.calls_volatile_routine && query.uses_snapshot());
+  }
+  // A lookup needs no round trip if it turns out to read only rows that the transaction holds.
+  return state_.execution.has_writing_statement && query.explain_mode == ExplainMode::kNone &&
+         context_.settings.get_isolation() == IsolationLevel::kReadCommitted &&
+         !query.calls_stable_routine && has_only_point_lookups(query) &&
+         !calls_volatile_system_function(query) && !calls_current_setting(query);
 }
 
 // A routine or a named lock has side effects that a needless second execution should not repeat.
