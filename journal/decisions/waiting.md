@@ -44,3 +44,18 @@ Each was a needless `40001` in a run without faults.
 - A deferred foreign key check had validated the *absence* of its parent.
 - A speculation that the placement had not read counted as an unmarked write.
 - `40P01` was confirmed like an error on the data, and replaced because the snapshot had aged during the wait.
+
+Random schedules against PostgreSQL then showed two missing waits: a duplicate in a secondary index waits for an update of its row, and
+any change of a unique key waits for `FOR KEY SHARE`.
+
+## Gitea
+
+Version 1.25.5 ran behind HAProxy with six writers, on three shared cores. Eight clients each created 25 issues, commented on one shared issue, and closed
+half of their own. One run each:
+
+| Issues | Quorate | PostgreSQL 18 |
+|---|---|---|
+| Without a label | All 496 requests stored | Not run |
+| With one shared label | 53 of 475 failed, all with `40P01` | 38 of 492 failed, all with `40P01` |
+
+Gitea locks the label and the repository in opposite orders when it creates and closes an issue.
