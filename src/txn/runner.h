@@ -43,6 +43,11 @@ class Runner final : public TransactionRunner, private RowTransaction::LookupObs
   Result<void> run_one_shot(const TransactionOptions& options, Body body) override;
   [[nodiscard]] bool has_confirmed_failure() const override { return has_confirmed_failure_; }
   RowWaiter& get_row_waiter() override;
+  Result<std::shared_ptr<const std::vector<QueuedRowClaim>>> list_row_claims(
+      bool is_contended_only) override {
+    const MonitorScope lock = writer_.acquire_lock();
+    return services_.row_turns.list_claims(fiber_, is_contended_only);
+  }
   Result<void> synchronize() override { return fiber_.synchronize(); }
   void set_interrupt(std::optional<Error> error) override {
     fiber_.set_interrupt(std::move(error));

@@ -15,6 +15,7 @@
 namespace quorate {
 
 class RowWaiter;
+struct QueuedRowClaim;
 
 // A transaction that begins within this time after an interactive loser may be its retry.
 inline constexpr std::chrono::seconds kRetryWindow{1};
@@ -129,6 +130,9 @@ class TransactionRunner {
 
   // Call before the start of a transaction with TransactionOptions::waits_for_rows.
   virtual RowWaiter& get_row_waiter() = 0;
+  // See RowTurns::list_claims.
+  virtual Result<std::shared_ptr<const std::vector<QueuedRowClaim>>> list_row_claims(
+      bool is_contended_only) = 0;
 
   // Waits until this writer has applied every commit acknowledged before the call.
   virtual Result<void> synchronize() = 0;

@@ -8,7 +8,12 @@
 namespace quorate {
 namespace {
 
-constexpr std::size_t kBucketCount = 32'768;
+constexpr unsigned kBucketBits = 15;
+
+// The low bits of the hash are equal for the pages that have one number in different slots.
+std::size_t get_bucket_index(PageId page) {
+  return hash_page(page) >> (64U - kBucketBits);
+}
 
 // A split allocates a page, and a merge frees one by formatting it.
 bool moves_entries(const Record& record) {
@@ -20,7 +25,7 @@ bool moves_entries(const Record& record) {
 }  // namespace
 
 void OptimisticWrites::enable_recording() {
-  buckets_.resize(kBucketCount);
+  buckets_.resize(std::size_t{1} << kBucketBits);
 }
 
 void OptimisticWrites::record_attempts(std::string_view attempts, std::uint64_t applied_count) {
@@ -41,7 +46,7 @@ void OptimisticWrites::record_attempts(std::string_view attempts, std::uint64_t 
 }
 
 void OptimisticWrites::record_write(PageId page, std::uint64_t applied_count) {
-  Bucket& bucket = buckets_[hash_page(page) % kBucketCount];
+  Bucket& bucket = buckets_[get_bucket_index(page)];
   if (std::exchange(bucket.page, page) != page) {
     bucket.other_write_count =
         std::max(bucket.other_write_count, std::exchange(bucket.write_count, applied_count));
@@ -51,7 +56,7 @@ void OptimisticWrites::record_write(PageId page, std::uint64_t applied_count) {
 }
 
 std::uint64_t OptimisticWrites::get_write_count(PageId page) const {
-  const Bucket& bucket = buckets_[hash_page(page) % kBucketCount];
+  const Bucket& bucket = buckets_[get_bucket_index(page)];
   return std::max(last_skip_count_,
                   bucket.page == page ? bucket.write_count : bucket.other_write_count);
 }

@@ -3,7 +3,6 @@
 #include "sql/context/session_context.h"
 #include "sql/system/catalog_listing.h"
 #include "sql/system/table_builder.h"
-#include "txn/waiting/row_waiter.h"
 #include "txn/waiting/wait_graph.h"
 
 // PostgreSQL's hash function, which libpg_query exports.
@@ -94,8 +93,7 @@ Result<std::vector<LockEntry>> list_locks(const StatementContext& statement_cont
       entries.push_back({queue[index], !is_blocked(queue[index], queue.first(index))});
     }
   }
-  const auto claims =
-      TRY(context.independent_runner->get_row_waiter().list_claims(/*is_contended_only=*/false));
+  const auto claims = TRY(context.independent_runner->list_row_claims(/*is_contended_only=*/false));
   for (const auto& [slot, claim, is_granted] : *claims) {
     const LockRequest request{
         .name = {.relation_id = claim.relation_id, .key = claim.row},
@@ -111,7 +109,7 @@ Result<std::vector<LockEntry>> list_locks(const StatementContext& statement_cont
 Result<Value> list_blocking_pids(StatementContext& statement_context, Arguments arguments) {
   auto& context = static_cast<SessionContext&>(statement_context);
   TransactionRunner& runner = *context.independent_runner;
-  const auto claims = TRY(runner.get_row_waiter().list_claims(/*is_contended_only=*/true));
+  const auto claims = TRY(runner.list_row_claims(/*is_contended_only=*/true));
   const WaitGraph graph(*claims, TRY(context.shared.writer.locks.list_queues(runner)));
   std::vector<Value> process_ids;
   const auto process_id = static_cast<std::int32_t>(arguments[0].get_integer());

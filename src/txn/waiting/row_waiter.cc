@@ -239,7 +239,7 @@ Result<RowWaiter::WaitOutcome> RowWaiter::wait_for_turn(std::span<Turn> turns,
 // waits.
 Result<bool> RowWaiter::is_deadlock_victim(const RowWaitOptions& options) {
   const auto find_cycle = [&]() -> Result<std::vector<std::uint64_t>> {
-    const auto claims = TRY(list_claims(/*is_contended_only=*/true));
+    const auto claims = TRY(runner_.list_row_claims(/*is_contended_only=*/true));
     const MonitorScope unlocked(nullptr);
     const std::vector<LockQueue> queues = TRY(options.list_lock_queues());
     return WaitGraph(*claims, queues)
@@ -247,12 +247,6 @@ Result<bool> RowWaiter::is_deadlock_victim(const RowWaitOptions& options) {
   };
   const std::vector<std::uint64_t> cycle = TRY(find_cycle());
   return !cycle.empty() && cycle == TRY(find_cycle());
-}
-
-Result<std::shared_ptr<const std::vector<QueuedRowClaim>>> RowWaiter::list_claims(
-    bool is_contended_only) {
-  const MonitorScope lock = services_.writer.acquire_lock();
-  return services_.row_turns.list_claims(fiber_, is_contended_only);
 }
 
 void RowWaiter::release_claims(std::span<Turn> turns) {

@@ -82,9 +82,6 @@ class RowWaiter {
   void record_attempt(std::shared_ptr<const Attempt> attempt) { attempt_ = std::move(attempt); }
   void end_transaction();
 
-  // See RowTurns::list_claims.
-  Result<std::shared_ptr<const std::vector<QueuedRowClaim>>> list_claims(bool is_contended_only);
-
  private:
   struct Turn {
     std::uint64_t row = 0;

@@ -118,6 +118,10 @@ class BlockingRunner final : public TransactionRunner {
   }
 
   RowWaiter& get_row_waiter() override { return target_->get_row_waiter(); }
+  Result<std::shared_ptr<const std::vector<QueuedRowClaim>>> list_row_claims(
+      bool is_contended_only) override {
+    return caller_.run_call([&] { return target_->list_row_claims(is_contended_only); });
+  }
   Result<void> synchronize() override {
     TRY(check_availability());
     return caller_.run_call([&] { return target_->synchronize(); });
