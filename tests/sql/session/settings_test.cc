@@ -65,7 +65,7 @@ TEST_F(SettingsTest, RejectsValuesThatItWouldHaveToIgnore) {
                           "SET standard_conforming_strings = off"}) {
     EXPECT_THAT(session_.execute_query(sql), has_responses("ERROR 0A000")) << sql;
   }
-  EXPECT_THAT(session_.execute_query("SET quorate.on_conflict = wait"),
+  EXPECT_THAT(session_.execute_query("SET quorate.on_conflict = block"),
               has_responses("ERROR 22023"));
   EXPECT_THAT(session_.execute_query("SET quorate.max_retry = 1"), has_responses("ERROR 42704"));
 }
