@@ -325,6 +325,19 @@ def test_pg_recvlogical_resumes_on_another_writer(publisher, writers):
     run_pg_recvlogical(1, "--drop-slot")
 
 
+def test_silent_consumer_is_disconnected_and_releases_its_slot(publisher):
+    def is_slot_active():
+        return execute(publisher, "SELECT active FROM pg_replication_slots") == [(True,)]
+
+    execute(publisher, "SELECT pg_create_logical_replication_slot('text', 'test_decoding')")
+    with psycopg.connect(publisher, autocommit=True, replication="database",
+                         options="-c wal_sender_timeout=1s") as connection:
+        connection.pgconn.send_query(b"START_REPLICATION SLOT text LOGICAL 0/0")
+        wait_until(is_slot_active, 10)
+        wait_until(lambda: not is_slot_active(), 10)
+        connection.close()
+
+
 def test_exported_snapshot_has_exactly_the_changes_before_its_slot(publisher):
     execute(publisher, "CREATE TABLE numbers (id int PRIMARY KEY); INSERT INTO numbers VALUES (1);"
                        "CREATE PUBLICATION everything FOR TABLE numbers")

@@ -1,8 +1,10 @@
-"""A replication slot must never continue after a restore, a forced restart or too much lag.
+"""A replication slot must never continue after a restore, a forced restart, too much lag, or
+lag on a full disk.
 
-Publications and replica identities survive all three, and a new slot works.
+Publications and replica identities survive each, and a new slot works.
 """
 import argparse
+import re
 
 import psycopg
 from harness import BugFound, Cluster, run_reproduction, start_cluster, wait_until
@@ -10,7 +12,6 @@ from support.repository import restore_cluster
 
 CREATE_SLOT = "SELECT pg_create_logical_replication_slot(%s, 'test_decoding')"
 GET_CHANGES = "SELECT data FROM pg_logical_slot_get_changes(%s, NULL, NULL, 'include-xids', '0')"
-REASON = "SELECT invalidation_reason FROM pg_replication_slots WHERE slot_name = %s"
 
 
 def check_slots(cluster: Cluster, old_name: str, new_name: str, expected_sqlstate: str) -> None:
@@ -37,6 +38,28 @@ def is_writer_ready(cluster: Cluster) -> bool:
     return True
 
 
+def restart_with_limits(cluster: Cluster, max_slot_lag_mb: int, disk_reserve_mb: int) -> None:
+    cluster.run_cli("cluster", "stop")
+    path = cluster.data_directory / "cluster.toml"
+    path.write_text(f"max_slot_lag_mb = {max_slot_lag_mb}\ndisk_reserve_mb = {disk_reserve_mb}\n" +
+                    re.sub("(max_slot_lag|disk_reserve)_mb.*", "", path.read_text()))
+    cluster.start_nodes()
+    wait_until(lambda: is_writer_ready(cluster), 30)
+
+
+def check_invalidation(cluster: Cluster, change_mb: int, expected_slot_count: int) -> None:
+    """Also checks that the feed then discards the changes."""
+    def has_expected_metrics() -> bool:
+        metrics = cluster.get_nodes()["writer-1"]["metrics"]
+        return bool(metrics["invalid_replication_slots"] == expected_slot_count and
+                    metrics["feed_bytes"] == 0)
+
+    with cluster.open_connection() as connection:
+        for _ in range(change_mb):
+            connection.execute("INSERT INTO scans VALUES (repeat('x', 1 << 20))")
+    wait_until(has_expected_metrics, 30)
+
+
 def reproduce_bug(options: argparse.Namespace) -> None:
     repository, dump = (options.scratch_directory / name for name in ("repository", "dump"))
     with start_cluster(options, "--writers", 1, "--writer-threads", 1) as cluster:
@@ -55,17 +78,14 @@ def reproduce_bug(options: argparse.Namespace) -> None:
             check_slots(restored, "first", "second", "42704")
 
         cluster.run_cli("cluster", "force-restart", "--accept-data-loss")
-        cluster.run_cli("cluster", "stop")
-        cluster_file = cluster.data_directory / "cluster.toml"
-        cluster_file.write_text("max_slot_lag_mb = 1\n" + cluster_file.read_text())
-        cluster.start_nodes()
-        wait_until(lambda: is_writer_ready(cluster), 30)
+        restart_with_limits(cluster, max_slot_lag_mb=1, disk_reserve_mb=256)
         check_slots(cluster, "first", "second", "55000")
-
-        connection = cluster.open_connection()
-        connection.execute("INSERT INTO scans VALUES (repeat('x', 2000000))")
-        wait_until(lambda: connection.execute(REASON, ["second"]).fetchone() != (None,), 30)
+        check_invalidation(cluster, change_mb=2, expected_slot_count=2)
         check_slots(cluster, "second", "third", "55000")
+
+        restart_with_limits(cluster, max_slot_lag_mb=1000, disk_reserve_mb=100_000_000)
+        check_invalidation(cluster, change_mb=65, expected_slot_count=3)
+        check_slots(cluster, "third", "fourth", "55000")
 
 
 if __name__ == "__main__":

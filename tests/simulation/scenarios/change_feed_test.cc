@@ -107,6 +107,8 @@ TEST_F(ChangeFeedScenario, EveryWriterServesOverwritesInTheirOrder) {
 TEST_F(ChangeFeedScenario, ConcurrentCommitsNeitherConflictNorGetLost) {
   constexpr std::size_t kCommitCount = 40;
   create_slot();
+  // Registers fewer lanes than the concurrent commits need.
+  commit(kWriterA, plan_change(hot_, "first"));
   std::vector<const TransactionRecord*> transactions;
   for (std::size_t index = 0; index < kCommitCount; ++index) {
     TransactionPlan plan = plan_change(get_tree(index), std::to_string(index));
@@ -116,7 +118,7 @@ TEST_F(ChangeFeedScenario, ConcurrentCommitsNeitherConflictNorGetLost) {
   for (const TransactionRecord* transaction : transactions) {
     EXPECT_EQ(wait_for_outcome(*transaction), Outcome::kCommitted);
   }
-  EXPECT_EQ(read_feed(kWriterB).size(), kCommitCount);
+  EXPECT_EQ(read_feed(kWriterB).size(), kCommitCount + 1);
 }
 
 TEST_F(ChangeFeedScenario, UndecidedCommitOfADeadWriterIsNeverSent) {
