@@ -55,3 +55,6 @@ of the compiler predated the feed. Medians and ranges of five alternating runs o
 Three of the followed `regional` runs coincided with a RocksDB compaction. In a `perf` profile of followed writers, streaming took 3.9% of the samples, appending records 2.4%,
 recording rows 0.7% and maintenance 0.6%. Most of the cost is the lane's page version, in the commit pipeline and on the storage nodes. To lower it,
 the commits of one log entry would have to share a page version, or a small record would have to travel in the entry.
+
+A PostgreSQL 18 subscription followed 30 clients on six writers with three SQL threads each, while a zone or two to three writers were killed every 6 s. In two runs with
+131,119 transfers and 18 such failures, all 1,514 samples of the subscriber's invariants held, and the tables ended identical.

@@ -285,6 +285,13 @@ void add_replication_objects(SystemObjects& objects) {
                                 TRY(flush_changes(static_cast<SessionContext&>(context))));
                           }});
   }
+  // NULL, as on a PostgreSQL server that has never been in recovery.
+  for (const char* name : {"pg_last_wal_receive_lsn", "pg_last_wal_replay_lsn"}) {
+    objects.add_function(
+        {.name = name,
+         .result_type = {kLsn},
+         .evaluate = [](StatementContext&, Arguments) -> Result<Value> { return Value(); }});
+  }
   add_slot_table(objects);
   add_consumer_table(objects);
 }

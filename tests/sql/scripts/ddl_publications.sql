@@ -125,6 +125,7 @@ DROP TABLE trips, old_trips;
 DROP PUBLICATION leaves, middle, root;
 
 -- pg_lsn.
+SELECT pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn();
 CREATE TABLE positions (lsn pg_lsn PRIMARY KEY, others pg_lsn[]);
 INSERT INTO positions VALUES ('0/0', '{1/a}'), ('FFFFFFFF/FFFFFFFF', NULL), ('80000000/0', NULL),
                              ('16/b374D848', '{}');
