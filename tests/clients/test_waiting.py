@@ -176,3 +176,36 @@ def test_waiter_continues_after_the_failure_of_the_holder(
     with pytest.raises(psycopg.OperationalError):
         holder.commit()
     assert waiter.execute(INCREMENT, [1]).fetchone() == (3,)
+
+
+@pytest.mark.parametrize("is_interactive", [False, True])
+def test_setval_waits_for_the_row_of_its_argument(connect, start_blocked, is_interactive):
+    holder, waiter = connect(0), connect(1)
+    holder.execute("UPDATE parcels SET priority = 99")
+    begin_holder(holder)
+    if is_interactive:
+        waiter.execute("BEGIN")
+    query = start_blocked(waiter, "SELECT setval('depots_id_seq', "
+                                  "(SELECT priority FROM parcels WHERE id = 1 FOR UPDATE))")
+    assert connect(1).execute("SELECT last_value <> 99 FROM depots_id_seq").fetchone() == (True,)
+    holder.commit()
+    assert query.result().fetchone() == (100,)
+    waiter.commit()
+
+
+@pytest.mark.parametrize("is_interactive", [False, True])
+def test_deletion_of_a_parent_waits_for_that_of_its_child(connect, start_blocked, is_interactive):
+    holder, waiter = connect(0), connect(1)
+    holder.execute("CREATE TABLE labels (parcel_id bigint REFERENCES parcels)")
+    holder.execute("INSERT INTO labels VALUES (1)")
+    try:
+        holder.execute("BEGIN; DELETE FROM labels")
+        if is_interactive:
+            waiter.execute("BEGIN")
+        deletion = start_blocked(waiter, "DELETE FROM parcels WHERE id = 1")
+        holder.commit()
+        assert deletion.result().rowcount == 1
+        waiter.commit()
+    finally:
+        holder.rollback()
+        holder.execute("DROP TABLE labels")

@@ -10,6 +10,7 @@
 #include "sql/context/replaced_counters.h"
 #include "sql/context/session_context.h"
 #include "txn/conflict_error.h"
+#include "txn/waiting/row_waiter.h"
 
 namespace quorate {
 namespace {
@@ -199,6 +200,7 @@ Result<void> SequenceCache::set_position(const SequenceSchema& sequence,
       get_log(sequence, TRY(resolve_parameters(sequence, *TRY(get_newest_catalog()))));
   if (!TRY(log.repeat_assignment(position))) {
     // No rollback undoes the assignment, so position must not come from undecided or stale rows.
+    if (context_.row_waiter != nullptr) TRY(context_.row_waiter->prepare_side_effect());
     if (context_.transaction_state.execution.has_read_tables || context_.used_trees.has_reads()) {
       TRY(context_.runner->confirm_reads(*context_.transaction));
     }

@@ -38,7 +38,8 @@ std::vector<std::string> format_equalities(ForeignKeyReference constraint,
 // Going through the planner gives the search an index, and the changes their own constraints.
 // Returns whether there is a result row.
 Result<bool> run_on_children(SessionContext& context, const ForeignKeyEvent& event,
-                             std::string_view command, std::span<const Value> new_key = {}) {
+                             std::string_view command, std::span<const Value> new_key = {},
+                             std::string_view locking_clause = {}) {
   const auto [parent, index] = get_parent_index(*context.catalog, *event.constraint.foreign_key);
   std::vector<Value> parameters = event.key;
   parameters.insert(parameters.end(), new_key.begin(), new_key.end());
@@ -47,8 +48,9 @@ Result<bool> run_on_children(SessionContext& context, const ForeignKeyEvent& eve
     const IndexColumn& column = index->columns[position % index->columns.size()];
     type_oids.push_back(get_oid(parent->columns[column.column_index].type.id));
   }
-  const std::string sql = fmt::format("{} WHERE {}", command,
-                                      fmt::join(format_equalities(event.constraint, 1), " AND "));
+  const std::string sql =
+      fmt::format("{} WHERE {}{}", command,
+                  fmt::join(format_equalities(event.constraint, 1), " AND "), locking_clause);
   const std::shared_ptr<ParsedStatement> statement =
       TRY(context.shared.statements.get_statement(sql, type_oids));
   const ExecutionLease execution(TRY(statement->get_plan(context, context.get_catalog())));
@@ -71,6 +73,12 @@ Result<void> check_no_children(SessionContext& context, const ForeignKeyEvent& e
     return make_missing_parent_violation(context, event.constraint, event.key);
   }
   const auto [child, foreign_key] = event.constraint;
+  // The statement is repeated if the child's holder deletes it.
+  if (context.row_waiter != nullptr) {
+    TRY(run_on_children(context, event,
+                        "SELECT FROM " + format_qualified_name(*context.catalog, child),
+                        /*new_key=*/{}, " FOR KEY SHARE"));
+  }
   const auto [parent, index] = get_parent_index(*context.catalog, *foreign_key);
   return Failure(Error(
       {.code = ErrorCode::kForeignKeyViolation,

@@ -6,6 +6,7 @@
 #include "sql/system/catalog_listing.h"
 #include "sql/system/set_function_builder.h"
 #include "txn/feed/feed_batches.h"
+#include "txn/waiting/row_waiter.h"
 
 namespace quorate {
 namespace {
@@ -22,7 +23,10 @@ Result<SessionContext*> begin_slot_function(StatementContext& statement_context)
   TRY(check_replication_privilege(context));
   TransactionState& state = context.transaction_state;
   state.replay_log.stop_recording();
-  if (!context.is_one_shot()) return &context;
+  if (!context.is_one_shot()) {
+    if (context.row_waiter != nullptr) TRY(context.row_waiter->prepare_side_effect());
+    return &context;
+  }
   state.execution.needs_statement_snapshots = state.may_become_interactive;
   return make_error(ErrorCode::kTransactionRollback,
                     "a replication slot cannot be used in a transaction that may be re-executed");

@@ -94,6 +94,12 @@ Result<void> TransactionController::run_until_confirmed(absl::FunctionRef<Result
       return statement.confirm_execution(options);
     });
   };
+  const auto prepare_side_effect = [&] {
+    return call_with_wait_options(context_, [&](const RowWaitOptions& options) {
+      return statement.prepare_side_effect(options);
+    });
+  };
+  context_.row_waiter->set_side_effect_handler(prepare_side_effect);
   if (!statement.is_repeatable()) {
     Result<void> result = execute();
     if (depends_on_rows(result)) TRY(confirm_execution());
@@ -112,7 +118,11 @@ Result<void> TransactionController::run_until_confirmed(absl::FunctionRef<Result
                              result.error()->code == ErrorCode::kSerializationFailure &&
                              statement.is_repeatable() &&
                              conflict_count++ < context_.settings.get_values().max_retries;
-    if (!is_conflict && (!depends_on_rows(result) || TRY(confirm_execution()))) return result;
+    if (!result && result.error()->code == kRestartRequested) {
+      TRY(confirm_execution());
+    } else if (!is_conflict && (!depends_on_rows(result) || TRY(confirm_execution()))) {
+      return result;
+    }
     context_.sink.discard_withheld_output();
     context_.used_trees.retain_snapshot(*context_.transaction);
     TRY(statement.restart_execution([&] { undo_log_.roll_back_to(savepoint_index); }));

@@ -78,6 +78,7 @@ void RowWaiter::begin_statement() {
 
 void RowWaiter::end_statement() {
   is_in_statement_ = false;
+  side_effect_handler_.reset();
   discard_requests();
   refused_rows_.clear();
   statement_modes_.clear();
@@ -89,6 +90,12 @@ void RowWaiter::end_statement() {
     ++earlier_turn_count_;
   }
   turns_.resize(earlier_turn_count_);
+}
+
+Result<void> RowWaiter::prepare_side_effect() {
+  if (side_effect_handler_) return (*side_effect_handler_)();
+  if (is_in_statement_ && lacks_turns()) return make_restart_error("the turns of its rows");
+  return {};
 }
 
 void RowWaiter::discard_requests() {

@@ -67,6 +67,14 @@ class RowWaiter {
   // refused. Fails with kLockNotAvailable, kDeadlockDetected, kUnavailable or the interrupt.
   Result<bool> acquire_turns(const RowWaitOptions& options);
 
+  // Call before an effect that no rollback undoes. Fails with kRestartRequested if the execution
+  // first needs turns or a newer snapshot. Afterwards, an interactive statement is not repeated.
+  Result<void> prepare_side_effect();
+  // Makes prepare_side_effect call handler until the end of the statement, which is interactive.
+  void set_side_effect_handler(absl::FunctionRef<Result<void>()> handler) {
+    side_effect_handler_.emplace(handler);
+  }
+
   // Returns the strongest turn that the transaction has or has requested for key.
   [[nodiscard]] std::optional<RowMode> find_mode(TreeId tree, std::string_view key) const;
 
@@ -124,6 +132,7 @@ class RowWaiter {
   absl::flat_hash_map<std::uint64_t, std::size_t> request_indexes_;
   absl::flat_hash_set<std::uint64_t> refused_rows_;
   std::shared_ptr<const Attempt> attempt_;
+  std::optional<absl::FunctionRef<Result<void>()>> side_effect_handler_;
   WaitList waiters_;
   bool is_in_statement_ = false;
   bool is_stopped_ = false;

@@ -98,6 +98,14 @@ Result<bool> WaitingStatement::confirm_execution(RowWaitOptions wait_options) {
   return true;
 }
 
+Result<void> WaitingStatement::prepare_side_effect(const RowWaitOptions& wait_options) {
+  if (is_repeatable() && (!has_current_snapshot_ || waiter_.lacks_turns()))
+    return make_restart_error("the turns of its rows, or a current snapshot");
+  options_.is_repeatable = false;
+  if (waiter_.lacks_turns()) TRY(confirm_execution(wait_options));
+  return {};
+}
+
 void WaitingStatement::compare_locks_by_row() const {
   for (KeyRead& read : get_reads()) {
     if (read.on_leaf_conflict == kIgnore || !is_point_read(read) || is_guard_read(read)) continue;

@@ -36,6 +36,9 @@ class WaitingStatement {
   // stands. If not, and the statement is not repeatable, fails with kSerializationFailure.
   Result<bool> confirm_execution(RowWaitOptions wait_options);
 
+  // See RowWaiter::prepare_side_effect. A restart needs confirm_execution and restart_execution.
+  Result<void> prepare_side_effect(const RowWaitOptions& wait_options);
+
   // Prepares another execution. undo_writes must roll the transaction back to a savepoint that was
   // created after the construction. Requires is_repeatable, and that no cursor is open.
   Result<void> restart_execution(absl::FunctionRef<void()> undo_writes);
