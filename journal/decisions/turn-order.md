@@ -43,6 +43,7 @@ Asking the replicas before each statement on a hot row would need no subscriptio
 | Option | Result |
 |---|---|
 | Wait for up to two or three missing versions | 3.5% `40001` against 3.3%: the waiters start together, and all but one lose |
+| Divide the leaves of a tree from one lost vote per 64 commits, not 16 | 0.084 aborted attempts per commit against 0.110, and a p99 of 17.4 against 18.1 ms, in the fourth second. Its cost in leaves over a long run was not measured |
 | A block of sequence values per writer | Not built. A connection that has reserved later values cannot use the block, and at a cold start that is every one |
 
 ## The index on (status, time)
