@@ -38,6 +38,27 @@ A loser also no longer waits for the commit of a rival that has won its votes, w
 Announcements cost 0.7 messages per commit, of about 45. Tracking a page for 5 s instead of 2 s cost 0.8.
 Asking the replicas before each statement on a hot row would need no subscription, but would add a round trip to the transactions that have no rival.
 
+## On 32 cores
+
+`af94fa19` alternated three times with the same commit without these changes. Zones were 1 ms apart, writers had three SQL threads, and each mix had a new database.
+The virtual CPUs waited for the host for 3, 56 and 2 s without the changes, and for 4, 13 and 27 s with them. The data check passed, but was not run for TPC-C.
+
+| Load | Without | With |
+|---|---|---|
+| `services`, scale 20, 8,000/s from a cold start: commits in the first three seconds | 9,109; 15,112; 16,258 | 23,174; 21,556; 22,933 |
+| Seconds 6 to 9: p99 ms | 2,474; 1,901; 408 | 25; 29; 48 |
+| The same: `40001`, % | 8.5; 7.7; 3.5 | 1.5; 1.8; 2.7 |
+| Then a closed loop of 900, 3 s: commits/s | 12,474; 10,199; 13,789 | 14,680; 13,598; 13,414 |
+| Application mix, scale 5, closed loop, 3 s: commits/s | 11,030; 9,355; 10,937 | 13,320; 13,816; 12,905 |
+| The same: p99 ms | 1,737; 1,860; 1,712 | 1,737; 1,630; 1,745 |
+| `hot-rows` at 2,000/s, 3 s: p99 ms | 48; 47; 36 | 31; 47; 40 |
+| TPC-C, 6 warehouses, 180 clients, 3 s: new orders/s | 1,039; 734; 977 | 1,022; 944; 1,010 |
+| The same: p50 and p99 ms | 103, 179; 126, 289; 110, 183 | 49, 221; 55, 225; 49, 209 |
+
+A cold start still commits only 3,000 to 6,600/s for two seconds, against a third of a second in the simulator. The first second of new connections
+on a used database is slow too, so CPU time is the likely cause; it was not profiled. With 30 clients each, the warehouse rows limit TPC-C, and its p99 rose by a fifth.
+The saved statements can only help where CPU time is the limit, as with 32 warehouses. That was not measured.
+
 ## What was not kept
 
 | Option | Result |
