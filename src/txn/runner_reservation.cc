@@ -15,12 +15,12 @@ constexpr std::size_t kMaxEarlyLossReadCount = 256;
 
 // Returns whether the page has a later version, other than that of one split or merge.
 bool has_later_write(const Writer& writer, PageRead leaf) {
-  if (writer.get_reader().find_newest_version(leaf.page) <= leaf.version) return false;
-  const MonitorScope lock = writer.acquire_lock();
-  const CommittedPage* const newest = writer.get_reader().find_newest(leaf.page);
-  return newest != nullptr && newest->version > leaf.version &&
-         (newest->version > leaf.version + 1 ||
-          newest->image->get_right_sibling() == leaf.right_sibling);
+  return writer.get_reader().visit_page(leaf.page, [&](const PageEntry& entry) {
+    const CommittedPage& newest = entry.newest;
+    return newest.image && newest.version > leaf.version &&
+           (newest.version > leaf.version + 1 ||
+            newest.image->get_right_sibling() == leaf.right_sibling);
+  });
 }
 
 }  // namespace

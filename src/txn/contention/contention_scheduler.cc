@@ -241,21 +241,21 @@ void ContentionScheduler::count_small_retry(const Ticket& ticket, int increment)
   if (!ticket.is_small_retry_) return;
   small_retry_count_ += increment;
   for (const PageId page : ticket.pages_) {
-    small_retry_counts_.at((hash_page(page) >> 32U) % small_retry_counts_.size()) += increment;
+    if (std::ranges::binary_search(ticket.validated_pages_, page)) continue;
+    RetriedPage& entry = retried_pages_.at(get_retried_page_index(page));
+    if (entry.retry_count == 0 && increment > 0) entry.page = page;
+    if (entry.page != page) continue;
+    entry.retry_count += increment;
+    if (entry.retry_count == 0) entry.page = PageId::kNone;
   }
 }
 
+std::size_t ContentionScheduler::get_retried_page_index(PageId page) const {
+  return (hash_page(page) >> 32U) % retried_pages_.size();
+}
+
 bool ContentionScheduler::has_small_retry(PageId page) const {
-  if (small_retry_counts_.at((hash_page(page) >> 32U) % small_retry_counts_.size()) == 0)
-    return false;
-  const MonitorScope lock = writer_.acquire_lock();
-  const auto queue = queues_.find(page);
-  return queue != queues_.end() &&
-         std::ranges::any_of(queue->second.exclusive_priorities, [&](Priority priority) {
-           const Ticket& ticket = *tickets_.at(priority);
-           return ticket.is_small_retry_ &&
-                  !std::ranges::binary_search(ticket.validated_pages_, page);
-         });
+  return retried_pages_.at(get_retried_page_index(page)).page == page;
 }
 
 bool ContentionScheduler::has_later_version(PageRead read) const {

@@ -149,7 +149,7 @@ class ContentionScheduler {
 
   // Returns the number of tickets with is_small_retry. Thread-safe.
   [[nodiscard]] int get_small_retry_count() const { return small_retry_count_; }
-  // Returns whether one of them writes page. Thread-safe, and usually takes no lock.
+  // Returns whether one of them writes page. Thread-safe. A hash collision can hide a page.
   [[nodiscard]] bool has_small_retry(PageId page) const;
 
   // Returns whether another transaction has an exclusive turn on a page of write_set.
@@ -168,6 +168,12 @@ class ContentionScheduler {
   void tick();
 
  private:
+  // A page that small retries write. Only page may be read without the writer's lock.
+  struct RetriedPage {
+    std::atomic<PageId> page = PageId::kNone;
+    int retry_count = 0;
+  };
+
   struct PageQueue {
     // Waiting and granted tickets, and the exclusive ones among them.
     absl::btree_set<Priority> priorities;
@@ -212,6 +218,7 @@ class ContentionScheduler {
   void join_queues(const Ticket& ticket, std::span<const PageId> pages);
   void grant(Ticket& ticket);
   void count_small_retry(const Ticket& ticket, int increment);
+  [[nodiscard]] std::size_t get_retried_page_index(PageId page) const;
   [[nodiscard]] Priority get_claim_priority(const PageQueue& queue) const;
   [[nodiscard]] ClaimPurpose get_claim_purpose(PageId page, const PageQueue& queue) const;
   void remove(Ticket& ticket);
@@ -240,8 +247,7 @@ class ContentionScheduler {
   absl::btree_set<std::pair<std::uint64_t, PageId>> visits_;
   absl::btree_set<PageId> changed_claims_;
   alignas(64) std::atomic<int> small_retry_count_ = 0;
-  // By a hash of their pages.
-  std::array<std::atomic<int>, 1024> small_retry_counts_{};
+  std::array<RetriedPage, 2048> retried_pages_;
   alignas(64) std::atomic<std::uint64_t> last_priority_time_ = 0;
 };
 
