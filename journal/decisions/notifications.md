@@ -33,6 +33,10 @@ statements, and a validated or exclusive read of the table that fails the holder
 | A freeze of the table, as for `TRUNCATE` | Not built. It takes constant time for any size, but two barriers across all writers for each lock |
 | Reading the table | Chosen. Tools lock small tables of their own. A table above 2 GiB cannot be locked |
 
+At first that was all, and an independent tester found that a write which commits after the holder kept its earlier reads: 12 of 506 closed
+periods had a wrong count. The holder's commit now writes every leaf and marks the tree as a schema change does (C1). Marking alone would not suffice
+for `SHARE`, because another writer could win a vote before it has applied the mark.
+
 Among the five strongest modes of PostgreSQL, only two `SHARE` locks are compatible, so one shared or exclusive request reproduces them.
 
 ## Test

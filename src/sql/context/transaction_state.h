@@ -4,6 +4,7 @@
 // only the right struct.
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -48,6 +49,8 @@ struct ExecutionState {
   std::vector<PostCommitTask> post_commit_tasks;
   // See DdlResult. Those of statements that were rolled back are harmless.
   std::vector<ObjectId> unlocked_table_ids;
+  // The tables whose writes LOCK TABLE has excluded, and whether only in SHARE mode.
+  std::map<ObjectId, bool> is_shared_by_locked_table;
   // See replaced_counters.h. The marker is unique to the transaction, and empty until it is needed.
   std::set<ObjectId> marked_sequence_ids;
   std::string sequence_marker;

@@ -81,9 +81,25 @@ Result<void> lock_tables(const ast::LockTables& statement, SessionContext& conte
   }
   if (statement.mode == Mode::kMaintenance) return {};
   for (const ObjectId id : locked_ids) {
-    TRY(read_all_rows(
-        context, *context.catalog->find_object<TableSchema>(id),
-        statement.mode == Mode::kShare ? ReadMode::kValidated : ReadMode::kExclusive));
+    const bool is_shared = statement.mode == Mode::kShare;
+    TRY(read_all_rows(context, *context.catalog->find_object<TableSchema>(id),
+                      is_shared ? ReadMode::kValidated : ReadMode::kExclusive));
+    context.transaction_state.execution.is_shared_by_locked_table.try_emplace(id, is_shared)
+        .first->second &= is_shared;
+  }
+  return {};
+}
+
+Result<void> exclude_open_writes(SessionContext& context) {
+  for (const auto& [id, is_shared] :
+       context.transaction_state.execution.is_shared_by_locked_table) {
+    const TableSchema* const table = context.catalog->find_object<TableSchema>(id);
+    // No later write depends on a holder that has only read.
+    if (table == nullptr || (is_shared && context.transaction->get_write_count() == 0)) continue;
+    // A writer that has not applied the commit must lose its votes. A rollback to a savepoint may
+    // have released the first read.
+    TRY(read_all_rows(context, *table, ReadMode::kExclusive));
+    context.transaction->mark_schema_change(table->get_clustered_index().tree);
   }
   return {};
 }

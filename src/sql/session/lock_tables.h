@@ -9,4 +9,8 @@ namespace quorate {
 Result<void> lock_tables(const ast::LockTables& statement, SessionContext& context,
                          TransactionController& transactions);
 
+// Call before the commit. Makes it fail or re-execute the writes of the locked tables that have an
+// earlier snapshot (C1), because PostgreSQL would have ordered them before or after the holder.
+Result<void> exclude_open_writes(SessionContext& context);
+
 }  // namespace quorate

@@ -17,6 +17,7 @@
 #include "sql/foreign_key/after_triggers.h"
 #include "sql/foreign_key/referential_actions.h"
 #include "sql/plan_cache/plan_properties.h"
+#include "sql/session/lock_tables.h"
 #include "sql/session/replay.h"
 #include "txn/conflict_error.h"
 #include "txn/internal_trees.h"
@@ -597,6 +598,7 @@ Result<void> TransactionController::prepare_commit() {
   }
   TRY(state_.sequence_log.check_assignments_are_repeated(*context_.catalog));
   TRY(check_deferred_constraints(/*is_commit=*/true));
+  TRY(exclude_open_writes(context_));
   const ExecutionState& execution = state_.execution;
   const bool is_replay = execution.kind == ExecutionKind::kReplay;
   if (execution.has_writing_statement || is_replay || context_.settings.is_serializable())

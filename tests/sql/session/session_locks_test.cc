@@ -225,7 +225,7 @@ TEST_F(SessionLocksTest, FailedReplayReleasesTheSessionLockThatOnlyItAcquired) {
 
 TEST_F(SessionLocksTest, TableLockWaitsForItsHolderAndThenSeesItsCommit) {
   const std::string insertion = "LOCK results; INSERT INTO results SELECT count(*) FROM results";
-  for (const char* start : {"", "BEGIN;", "BEGIN ISOLATION LEVEL READ COMMITTED; LOCK jobs;"}) {
+  for (const char* start : {"", "BEGIN;", "BEGIN ISOLATION LEVEL READ COMMITTED;"}) {
     peer_.run_statements("BEGIN;" + insertion);
     const PendingResult waiter = start_query(session_, start + insertion);
     EXPECT_TRUE(waiter->empty());
@@ -247,8 +247,8 @@ TEST_F(SessionLocksTest, OnlyShareTableLocksAreCompatible) {
         "ERROR 55P03");
   }
   session_.run_statements("BEGIN; LOCK jobs IN SHARE MODE NOWAIT; INSERT INTO results VALUES (1)");
-  session_.run_statements("COMMIT");
   peer_.run_statements("COMMIT");
+  session_.run_statements("COMMIT");
   EXPECT_EQ(session_.execute_query("LOCK jobs").back(), "ERROR 25P01");
 }
 
