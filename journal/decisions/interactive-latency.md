@@ -73,7 +73,7 @@ In `quorate_simulated_bench` at 8,000/s, the median fell from 8.77 to 8.16 ms, t
 ## Page faults
 
 A writer's cache grew by 3.7 KB per commit of the cluster. The first access to a huge page took **5.7 ms** on these machines, whose host provides
-memory on demand, and small pages took 1.2 ms per 2 MiB. Each loop thus stalled about 15 times a second at 8,000 commits/s, until its cache was full.
+memory on demand, and small pages took 1.2 ms per 2 MiB. That implies about 15 stalls of each loop per second at 8,000 commits/s, until its cache was full.
 
 A thread now allocates, touches and frees 4 MiB in the arena of each loop. In a profile, it then had 95% of the time for zeroing pages.
 
@@ -95,7 +95,7 @@ CPUs waited for it for 73 to 120 s in each 50 s. Every run had a backlog on the 
 
 At 4,000 and 6,000/s, the first column was 0.1 to 0.3 ms in the least disturbed runs, against 0.9 ms without the early stream. The gain of prefaulting is not resolved here.
 The last row was not adopted, because its gain is within the noise. Urgent requests close most batches: ignoring their urgency took a writer from 0.6 batches per commit to 0.24,
-and the frames from 8 to 10 to 6 to 8.
+and the frames per commit from 8–10 to 6–8.
 
 **A new database collapses first.** While its tables have few leaves, 8.7% of the transactions without shared rows got `40001` in a closed loop, and
 re-executions took the rate down to 4,340/s when 12,000 were offered. A profile showed no single cause.
