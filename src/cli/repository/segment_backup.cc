@@ -1,7 +1,5 @@
 #include "cli/repository/segment_backup.h"
 
-#include <sys/resource.h>
-
 #include <thread>
 
 #include "cli/repository/segment_workers.h"
@@ -18,7 +16,6 @@ constexpr auto kProgressTimeout = std::chrono::minutes(5);
 // A file ends at either limit, so that an interrupted incremental backup loses little too.
 constexpr std::size_t kFileBytes = std::size_t{8} << 20U;
 constexpr std::size_t kScansPerFile = 1024;
-constexpr int kCopyNiceness = 15;
 
 // Tries the replicas until one answers.
 Result<ReadPagesReply> read_pages(BackupJob& job, ControlClient& client, PageId first_page,
@@ -101,9 +98,6 @@ Result<VerifiedPageFile> write_page_file(BackupJob& job, ControlClient& client, 
 
 Result<std::vector<VerifiedPageFile>> back_up_segment(BackupJob& job, SegmentId segment,
                                                       const std::stop_token& stop) {
-  // These threads saturate the machine. An archiver that fell behind would get a gap, which fails
-  // the backup. On Linux, this affects only the calling thread.
-  setpriority(PRIO_PROCESS, 0, kCopyNiceness);
   ControlClient client(job.credentials);
   std::vector<VerifiedPageFile> files;
   for (PageId first_page = get_first_page(segment); get_segment(first_page) == segment;

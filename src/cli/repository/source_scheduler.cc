@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kMaxStartDelay = std::chrono::milliseconds(50);
 constexpr Duration kFailureDelay = std::chrono::milliseconds(250);
+// An archiver that keeps up is at most 2 s behind.
+constexpr Duration kMaxArchiveLag = std::chrono::seconds(3);
 
 }  // namespace
 
@@ -14,9 +16,15 @@ void SourceScheduler::set_sources(const Membership& membership, std::vector<Node
   nodes_ = std::move(nodes);
 }
 
+void SourceScheduler::set_archive_lag(Duration lag) {
+  const MutexLock lock(mutex_);
+  is_archive_behind_ = lag > kMaxArchiveLag;
+}
+
 std::optional<SourceScheduler::Scan> SourceScheduler::reserve_scan(SegmentId segment,
                                                                    Clock::time_point now) {
   const MutexLock lock(mutex_);
+  if (is_archive_behind_ && scan_count_ > 0) return std::nullopt;
   const NodeConfig* source = nullptr;
   Clock::time_point start_time = now + kMaxStartDelay;
   for (const NodeConfig& node : nodes_) {
@@ -32,6 +40,7 @@ std::optional<SourceScheduler::Scan> SourceScheduler::reserve_scan(SegmentId seg
   Load& load = loads_[source->id];
   load.next_start_time = start_time + scan_interval_;
   ++load.scan_count;
+  ++scan_count_;
   return Scan{*source, start_time};
 }
 
@@ -39,6 +48,7 @@ void SourceScheduler::finish_scan(const Scan& scan, bool has_succeeded, Clock::t
   const MutexLock lock(mutex_);
   Load& load = loads_[scan.node.id];
   --load.scan_count;
+  --scan_count_;
   if (!has_succeeded) load.next_start_time = std::max(load.next_start_time, now + kFailureDelay);
 }
 

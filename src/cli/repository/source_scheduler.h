@@ -27,6 +27,10 @@ class SourceScheduler {
   // Only the given nodes get further scans.
   void set_sources(const Membership& membership, std::vector<NodeConfig> nodes);
 
+  // Scans saturate this machine's link, and an archiver that falls far behind gets a gap, which
+  // fails the backup. So only one scan runs at a time while lag is high.
+  void set_archive_lag(Duration lag);
+
   // Returns nothing if no replica can start soon. Pass any other result to finish_scan.
   std::optional<Scan> reserve_scan(SegmentId segment, Clock::time_point now);
   void finish_scan(const Scan& scan, bool has_succeeded, Clock::time_point now);
@@ -41,6 +45,8 @@ class SourceScheduler {
   Mutex mutex_;
   Placement placement_ ABSL_GUARDED_BY(mutex_){Membership()};
   std::vector<NodeConfig> nodes_ ABSL_GUARDED_BY(mutex_);
+  bool is_archive_behind_ ABSL_GUARDED_BY(mutex_) = false;
+  std::size_t scan_count_ ABSL_GUARDED_BY(mutex_) = 0;
   std::map<NodeId, Load> loads_ ABSL_GUARDED_BY(mutex_);
 };
 

@@ -205,7 +205,9 @@ class VolumeBackup {
                                               segment_count, job.scanned_bytes / 1'000'000,
                                               is_stalled ? "; " + update.error()->message : ""));
       TRY(check_for_stop(stop_));
-      return check_for_gap(job.start, TRY(repository_.read_state()));
+      const ArchiveState state = TRY(repository_.read_state());
+      job.scheduler.set_archive_lag(Duration(client_.get_cluster_time() - state.end.complete_time));
+      return check_for_gap(job.start, state);
     };
     TRY(process_segments(segment_count, SourceScheduler::kMaxScansPerNode * node_count,
                          copy_segment, monitor));

@@ -39,5 +39,26 @@ TEST(SourceSchedulerTest, LimitsEachReplicaAndAvoidsThoseThatFailOrHang) {
   }
 }
 
+TEST(SourceSchedulerTest, RunsOneScanAtATimeWhileTheArchiveIsBehind) {
+  const ClusterConfig config =
+      plan_cluster({.writer_hosts = {"127.0.0.1"},
+                    .storage_hosts = std::vector<std::string>(kReplicaCount, "127.0.0.1")})
+          .value();
+  SourceScheduler scheduler(/*scan_interval=*/10ms);
+  scheduler.set_sources(create_initial_membership(get_topology(config)),
+                        get_nodes(config, NodeRole::kStorage));
+  const SourceScheduler::Clock::time_point now;
+
+  scheduler.set_archive_lag(5000ms);
+  const auto scan = scheduler.reserve_scan(0, now);
+  ASSERT_TRUE(scan);
+  EXPECT_FALSE(scheduler.reserve_scan(1, now));
+  scheduler.finish_scan(*scan, /*has_succeeded=*/true, now);
+  EXPECT_TRUE(scheduler.reserve_scan(1, now));
+
+  scheduler.set_archive_lag(1500ms);
+  EXPECT_TRUE(scheduler.reserve_scan(2, now));
+}
+
 }  // namespace
 }  // namespace quorate
