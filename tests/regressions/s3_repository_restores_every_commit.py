@@ -60,6 +60,8 @@ def reproduce_bug(options: argparse.Namespace) -> None:
             cleanup.callback(archiver.kill)
             return archiver
 
+        # The first backup empties these files of an interrupted one.
+        create_objects(f"{url}/backups/000001/pages-", 2, "stale")
         first_archiver = add_archiver()
         insert_and_back_up()
         second_archiver = add_archiver()
