@@ -1,11 +1,13 @@
 # A committer without the writer's lock
 
-Status: step 1 is built. The others are a design.
+Status: adopted in part. A transaction without a conflict no longer waits for the lock. **The targets of 40,000 application
+commits/s at 25 ms and 250 µs of CPU time are missed.**
 
 ## Problem
 
-One lock guards everything that a writer's threads share ([writer threads](writer-threads.md)). It limits a writer to
-one second of holding time per second, whatever its core count.
+One lock guards everything that a writer's threads share ([writer threads](writer-threads.md)). With one thread, the busiest
+of six writers saturated at 180 µs per commit where 90 were available ([batch pacing](batch-pacing.md)). Further threads spent 45%
+of their time waiting for the lock.
 
 A temporary build counted acquisitions and holding time by call site, per commit: one writer with two SQL threads, 1 ms
 between zones, and 60 to 100 clients, all on four busy cores. These are single runs, and sites that did not change
@@ -22,77 +24,108 @@ differ by up to 25% between them.
 | The main loop's messages and batches | 2.4, 24.9 µs | 2.2, 22.8 µs | 5.8, 54.4 µs | 4.9, 42.7 µs |
 | All | 9.0, 44 µs | 6.1, 35 µs | 28.6, 105 µs | 14.3, 70 µs |
 
-So the main loop now has two thirds of the holding time. It would remain one thread's work without the lock; the
-gain is that SQL threads stop polling meanwhile. Batches were small in these runs, and its cost is mostly per batch.
+The holding time of SQL threads was small. Their cost was the wait behind the main loop, 3.9 times per `application` commit.
 
-## Steps
+## Options for submitting
 
-Each can land alone, and deletes what it replaces.
-
-### 1. Reads without the lock (built)
-
-Superseded versions have a mutex of their own, a view searches its pending commits under the page's latch, and a pin
-is released under that latch. A read shows a just-committed version only once the commit is published, or the
-session's next snapshot could lack it.
-
-### 2. Begin and wake without the lock
-
-- `ReadState` gets the pending commits (S8), as a list of immutable chunks that ends at the published change count.
-  A view then holds one reference instead of copying up to 256, and `PendingCommits` becomes part of `UndecidedPages`.
-- A `sync_logs` round is requested by an atomic flag, and its completion is part of `ReadState`. Each SQL thread has one list
-  of waiting fibers, and gets one wake-up per round.
-- A transaction with a turn keeps using the lock until step 4.
-
-### 3. One way to write
-
-One-shot transactions write to `RowBuffer`, and `RowPlacer` is the only code that makes redo for short transactions.
-`Rebaser` is then a repeated placement, `DeferredWrites` is the buffer, and `UsedKeys` is derived from the read log. `PageTransaction`
-loses its `Transaction` interface, and remains beneath the buffer for bulk work.
-
-- The body must still read undecided leaves: one counter commits 23 times as often with chains as without.
-- Its placement must inherit the body's predecessors, snapshot and catalog. Buffered one-shot transactions lost data
-  once when those diverged.
-- Each write would search its tree twice, and searches and edits are 28% of a simple commit. So a buffered write must keep
-  its leaf and version, and the placement must skip the search while that is the newest.
-
-It was not built together with W16, because row stamps were replacing the same code.
-
-### 4. Messages in place of the lock
-
-The main loop owns `CommitPipeline` and `ContentionScheduler`. Each SQL thread has one bounded ring in each direction.
-A connection has at most one request in flight, so a full ring only suspends its fiber.
-
-| Message | Fields | Reply |
+| Option | Cost | Verdict |
 |---|---|---|
-| `Submit` | `WriteSet` with keyed redo and encoded records, `UsedKeys`, ticket | `Committed`; `Aborted` with the reason; `Blocked` with the pages; `Stale` |
-| `RequestTurn`, `ReleaseTurn` | Pages, priority, kind | `Granted`, `TimedOut` |
-| `Await` | Predecessors | Whether they committed as they were read (W6) |
-| `LoadPages` | Pages, snapshot | The versions, or an error |
-| `Interrupt` | Attempt | That of its `Submit` |
-| `Hint` | A missing separator, an underfull leaf, a conflict | None, and dropped if the ring is full |
+| Wait for the lock | About 50 µs of polling per acquisition | The previous design |
+| A ring per thread to the main loop, which alone owns the state | A wake-up per request on an idle loop. Every queued request can be overtaken. Turns, page loads, spills and locks each need messages, and a turn's chain needs one thread | Not built |
+| **Leave the request to the lock's holder** (flat combining: Hendler, Incze, Shavit and Tzafrir, 2010) | None if the lock is free. Otherwise the request waits for one critical section, and its fiber sleeps until the commit anyway | Chosen. Rare paths keep the lock, and their code |
 
-The loop drains the rings, handles the network's messages and the tick, publishes one `ReadState`, and then sends the replies and
-frames. Tests call that step directly, as `commit_pipeline_test.cc` already does. With one thread, a send is a call.
+## Design
 
-The hard part is that **a queued request is often overtaken**: 47% were when fibers queued for the lock. Two measures:
+1. **Reads.** Superseded versions have a mutex of their own, a view searches its pending commits under the page's latch, and a pin
+   is released under that latch. A read shows a just-committed version only once the commit is published.
+2. **Begin and wake.** The pending commits (S8) are published with the snapshot, as a prefix of an append-only array. A view holds one
+   reference instead of copying up to 256, and skips the commits that its snapshot has. `SyncPoints` has its own mutex, and only the
+   first request for a round reaches `LogSync`. A `Waiter` is notified on its own thread, in one task per thread and critical section.
+3. **Submit.** `Monitor::dispatch_task` runs a function under the lock at once, or queues it for the holder. It carries the
+   validation, rebase (W13) and submission, requests for rounds, waits for an attempt, and the hints for maintenance.
+4. **Copies per thread.** A thread copies a page that it has read eight times at one version, and validates the copy by a generation
+   number. A read then writes no shared cache line.
 
-- W16's comparison replaces W1's. If the used keys are the same in the newest version, the committer applies the
-  keyed redo there. That is `ChainRepair::rebuild_image` before the first vote, and it makes W13 a case of W16.
-- After `Stale`, a page is assigned to one SQL thread for a batch. That thread executes its waiting transactions one after
-  another on its own unsubmitted images, and submits the chain in one message. This replaces executing under the lock.
+[The model](../../model/writer_threads.pml) of steps 2 and 3 finds a violation when any of five orderings is removed. The simulator
+delays a queued task at random, but cannot pause the holder. So only the model checks that a round's snapshot is published before
+its completion.
 
-Page ids come from a block per thread. The checks that an interactive transaction makes against the newest version (W11)
-become part of `Submit`, as leaves that must be unchanged.
+## Results
 
-### 5. Page workers, only if the loop saturates
+An otherwise idle 32-core virtual machine with six writers, six storage nodes, the clients and `--zone-rtt-ms 1`; scale 20, 900 clients
+in a closed loop, one-shot hot classes, runs of 3 to 6 s, `bench check` passing. **The builds did not alternate, the compiler profile
+was stale, and equal runs differ by up to 15%,** mostly by whether a compaction falls into them.
 
-Applying other writers' redo, and freeing old images, move to workers that own the shards of the page table. A
-snapshot is published when all have finished its entries. W7 stays on the loop, and needs only an entry's page ids.
+| Work | SQL threads | Thousand commits/s | p99, ms | Server CPU, µs per commit |
+|---|--:|---|---|---|
+| `application`, first load of a cluster, steps 1 to 4 | 1 | 29.0 | 142 | 557 |
+| | 2 | 32.2 | 108 | 597 |
+| | 3 | 31.6 | 95 | 623 |
+| | 4 | 31.4 | 98 | 629 |
+| The same at `71260884`, first loads | 3 | 27.7; 31.7 | 185; 133 | 760; 684 |
+| Its later loads | 3 | 34.1; 36.5 | 92; 85 | 613; 592 |
+| Freight | 1 | 96.8; 96.2 | 28; 27 | 155; 156 |
+| | 3 | 104.8; 102.7 | 29; 30 | 187; 192 |
+| One counter | 1 | 34.5; 34.1 | 31; 32 | 97; 105 |
+| | 3 | 33.1; 32.8 | 33; 34 | 202; 213 |
+| `services`, first and later loads | 3 | 10.7; 13.6; 11.9 | 1,045; 1,106; 1,155 | 1,957; 1,468; 1,768 |
+| `application` on a single writer | 8 | 26.6; 26.8 | 115; 112 | 406; 502 with I/O threads |
+| `regional` on a single writer | 8 | 78.3 | 17 | 103 |
 
-## What must hold
+Three threads used to lose against one, and now gain up to 10% for 10 to 25% more CPU time; the counter loses 4% and takes twice the CPU time. They are the default on this machine, because `services`
+needs them most: one thread saturates at 9,000 to 11,000 commits/s.
 
-| Check | Limit |
+In an open loop with three threads, 20,000 commits/s had a median of 9 ms and a p99 of 27 ms. At 25,000/s the five quieter regions had a p99
+of 40 to 70 ms. The busiest hardly reduced the backlog of 350 to 500 ms that the first second of each run left, and at 30,000/s it fell behind. The simulator, which charges no CPU time, has 5.8 and 13 ms at 40,000/s. So the
+protocol and the hot rows fit the target, and the rest is queueing for threads that are 70 to 85% busy. The tail is in no single class:
+at 20,000/s its p99 is 26 ms for `scan` and `book`, 35 for `hub_transfer` and 14 for the reads.
+
+### Each change by itself
+
+| Change | Measured |
 |---|---|
-| Freight, one hot row and a bulk load, after each step | Within 10% |
-| The simulator delays each ring by a random time | In place of `allow_preemption` |
-| `make test-threads` | The simulator cannot pause the loop halfway through an entry |
+| Steps 2 and 3 | Blocking acquisitions by SQL threads fell from 3.9 to 0.7 per `application` commit, on shared cores. 15% of the commits were rebased, and 2% restarted |
+| Step 4 | Page lookups were 6.1 to 6.3% of a SQL thread's samples without copies, and 5.7 to 5.8% with them. That is within the noise of those shared cores; it was not measured alone on idle ones |
+| Waiting for a pending commit without the lock | It had been the most frequent site on a single writer, at 0.3 per commit. It is no longer among the first ten |
+| One acquisition, not one per tree, for the placement of a retry; none for its `BEGIN` | Those sites were 0.9 per commit, and a quarter of a core of polling on the busiest writer. A third as many acquisitions remain there, with four fifths of the polling. The rate did not change |
+
+## Roofline
+
+Microseconds per `application` commit with three threads, in the later loads at 33,000 to 36,000 commits/s.
+
+| Part | Now | With one writer | Floor | The floor assumes |
+|---|--:|--:|--:|---|
+| SQL threads | 285 | 276 | 120 | 3.5 requests at 10 µs of system calls, and 85 µs of execution. Now 30% is in the kernel, 13% in searches, and up to a quarter polls for the lock |
+| Commit loops and their I/O threads | 130 | 32 | 35 | 1,000 batches a second each, and 2 µs per foreign commit and writer. Now 42% is in the kernel, and 9% applies foreign redo |
+| Storage loops | 115 | 55 | 40 | See [batch pacing](batch-pacing.md#roofline) |
+| WAL, page reads, checkpoints | 55 | 22 | 27 | |
+| Compaction | 0 to 115 | | 20 | |
+| The load generator | 80 | 85 | | |
+
+Two limits remain, and the runs do not separate them.
+
+- **The machine.** No variant used more than about 23 cores, which is 35,000 commits/s at 670 µs. The profile of the SQL threads is flat: apart from `send`
+  and `epoll_wait`, no function exceeds 5%.
+- **The busiest writer** keeps up with about 7,000 commits/s in an open loop, of the 11,000 that the target needs, with three threads or four. Its lock is held
+  65% of the time, of which 45 points are the main loop's. That loop polls for it 20% of the time, and the SQL threads for half a core.
+
+A single writer is limited by its lock: eight threads poll for it for 1.6 cores or more, mostly after conflicts between interactive transactions.
+
+## Wrong guesses and failures
+
+- **Removing the waits was expected to make threads scale.** It gained 10%. With six writers, each commit loop takes
+  0.56 cores plus 17 µs per own commit, and stays near 70% for every mix, because its batches shrink as long as it has time.
+- **Threads waited 200 to 290 µs per commit for a core while a quarter of the cores were idle,** so the scheduler was suspected. Slices of 100 µs for the
+  loops, `SCHED_BATCH` for SQL threads, a core for each loop and a core for each thread all gave 28,800 to 33,000 commits/s, like the default. Separate cores for
+  each process gave 33,800 and 35,600.
+- **Blocking after 30 µs of polling** gave 29,900 commits/s against 31,000.
+- **Coarser pacing** was inconclusive. With every writer counted as loaded, urgent batches 1 ms apart and threads that wake at most every 300 to 500 µs,
+  a commit took 516 to 636 µs without compaction, against 551 to 654. A second series, with each part by itself and in an open loop too, showed no gain.
+
+## Next
+
+1. **Shorten the main loop's hold.** Decode messages and apply foreign redo under the page latches only, and take the lock for W7 and the publication.
+2. **Send a writer only the ids of the pages that it has not cached,** and fewer frames: a commit still causes 12 messages between nodes.
+3. **Execute a turn's chain on one thread,** without the lock. Turns and restarts hold it 10% of the time, during which the main loop polls.
+4. **One way to write** was not built. One-shot transactions would write to `RowBuffer`, and `Rebaser` would be a repeated placement. It saves no time: a
+   placement is 13% of a SQL thread, of which the second search is 1.5 points, and one-shot transactions would have to pay it too.

@@ -153,7 +153,8 @@ One writer, its storage nodes and the clients, all on 8 cores, in single runs:
 | 8 | 43,706/s | 4,650/s | 32,513/s |
 
 Six writers on 32 partly busy cores lose with threads: the application mix committed 31,778, 21,438 and 15,075/s
-with 1, 2 and 3 each. So a writer with at least 4 cores of its own uses all but one, up to six.
+with 1, 2 and 3 each. So a writer with at least 4 cores of its own used all but one, up to six. The
+[committer](committer.md) has changed that default.
 
 ## Checks
 

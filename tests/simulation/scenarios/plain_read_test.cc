@@ -71,6 +71,46 @@ TEST_F(PlainReadTest, SharedLockOfTheWrittenTreeFailsTheTransaction) {
             Outcome::kFailed);
 }
 
+TEST_F(PlainReadTest, NewSnapshotSupersedesAnIncludedPendingCommit) {
+  commit_key(kWriterA, get_tree(1), "total", "0");
+  const RuleId stall = hold<AppendRequest>({kWriterA}, kAnyNode);
+  const TransactionRecord& pending = start(kWriterA, plan_one_shot(write_total));
+  bool is_paused = false;
+  const auto pause = [&] {
+    is_paused = true;
+    while (is_paused) {
+      sleep_fiber(100us);
+    }
+  };
+  std::string total;
+  TransactionPlan plan = plan_interactive([&](Transaction& transaction) -> Result<void> {
+    TRY(transaction.begin_statement(StatementKind::kWrite));
+    TRY(transaction.put(get_tree(0), "written", ""));
+    pause();
+    TRY(transaction.begin_statement(StatementKind::kRead));
+    TRY(transaction.begin_query({.may_move = true}));
+    pause();
+    total = TRY(read_key(transaction, get_tree(1), "total"));
+    return {};
+  });
+  plan.options.is_read_committed = plan.options.includes_pending_commits = true;
+  wait_for_message<AppendRequest>({kWriterA});
+  const TransactionRecord& reader = start(kWriterA, std::move(plan));
+  wait_until([&] { return is_paused; });
+  remove_rule(stall);
+  ASSERT_EQ(wait_for_outcome(pending), Outcome::kCommitted);
+
+  commit_key(kWriterA, get_tree(1), "total", "2");
+  is_paused = false;
+  wait_until([&] { return is_paused; });
+  // The read then cannot take the newest version of the leaf.
+  commit_key(kWriterA, get_tree(1), "total", "3");
+  is_paused = false;
+  wait_for_outcome(reader);
+
+  EXPECT_EQ(total, "2");
+}
+
 TEST_F(PlainReadTest, NewSnapshotDoesNotAdmitASecondWriterOfALeaf) {
   EXPECT_EQ(
       run_with_rival(StatementKind::kWrite, write_total, RivalTime::kBeforeQuery, write_total),
