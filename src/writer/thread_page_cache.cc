@@ -34,7 +34,8 @@ void ThreadPageCache::record_shared_read(PageId page, const PageEntry& entry) {
   if (slot.page != page || slot.copy.version != newest.version) {
     slot = {.page = page, .copy = {.version = newest.version}};
   }
-  if (slot.read_count < kReadsPerCopy && ++slot.read_count < kReadsPerCopy) return;
+  if (slot.read_count < kReadsPerCopy) ++slot.read_count;
+  if (slot.read_count < kReadsPerCopy) return;
   if (!slot.copy.image) {
     PROBE("cache.copied_page_for_thread");
     slot.copy.image = new Page(*newest.image);
