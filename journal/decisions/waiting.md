@@ -48,6 +48,14 @@ Each was a needless `40001` in a run without faults.
 Random schedules against PostgreSQL then showed two missing waits: a duplicate in a secondary index waits for an update of its row, and
 any change of a unique key waits for `FOR KEY SHARE`.
 
+Testers found what a second execution must not repeat. `setval` and the slot functions now first get the turns and a current snapshot, and the
+statement is not repeated after them. The barrier of a table's first guard changed the schema version, and so stopped every snapshot from moving.
+
+## Next steps
+
+- Move the snapshot across the schema change of an unrelated table. The catalog has to follow it.
+- Each plain query in a block takes a round trip, also while its transaction holds a busy row.
+
 ## Gitea
 
 Version 1.25.5 ran behind HAProxy with six writers, on three shared cores. Eight clients each created 25 issues, commented on one shared issue, and closed

@@ -230,8 +230,9 @@ Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& optio
   // A schema change writes pages that other commits validate, so it often loses a vote without
   // a change of any page.
   const bool may_resubmit = prepared.attempt->speculative_reads.empty() &&
-                            std::ranges::any_of(prepared.attempt->altered_trees,
-                                                [](TreeId tree) { return tree != kBarrierTree; });
+                            std::ranges::any_of(prepared.attempt->altered_trees, [](TreeId tree) {
+                              return tree != kBarrierTree && tree != kUnversionedBarrierTree;
+                            });
   // This releases its snapshot. It also lets its spilled pages be freed once this attempt has lost.
   if (!may_resubmit) transaction.reset();
   writer_.get_monitor().allow_preemption();

@@ -2,11 +2,16 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <span>
 
 #include "page/page_id.h"
 
 namespace quorate {
+
+// Always empty. A commit that marks a change of only this tree waits for every writer (C2), but
+// keeps the schema version, so that open transactions can still move to later snapshots.
+inline constexpr TreeId kUnversionedBarrierTree{(std::uint64_t{1} << 32U) + 1023};
 
 // Numbers the schema changes that this writer has applied, so that a transaction can tell whether
 // the definition of a tree that it wrote has changed since its snapshot (C1).
@@ -22,6 +27,8 @@ class SchemaTracker {
   }
 
   void record_change(std::span<const TreeId> trees) {
+    if (std::ranges::all_of(trees, [](TreeId tree) { return tree == kUnversionedBarrierTree; }))
+      return;
     if (last_changes_.size() > kMaxTreeCount) record_unknown_changes();
     ++version_;
     for (const TreeId tree : trees) {

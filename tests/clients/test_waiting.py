@@ -209,3 +209,12 @@ def test_deletion_of_a_parent_waits_for_that_of_its_child(connect, start_blocked
     finally:
         holder.rollback()
         holder.execute("DROP TABLE labels")
+
+
+def test_first_clock_read_under_a_lock_causes_no_conflict(connect, start_blocked):
+    holder, waiter = begin_holder(connect(0)), connect(1)
+    waiter.execute("BEGIN")
+    update = start_blocked(waiter, INCREMENT + ", clock_timestamp()", 1)
+    holder.commit()
+    assert update.result().fetchone()[0] == 2
+    waiter.commit()

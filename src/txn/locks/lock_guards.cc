@@ -165,7 +165,7 @@ Result<void> LockGuards::commit_guards(std::span<const GuardedRow> rows) {
     for (const GuardedRow& row : new_rows) {
       TRY(transaction.put(get_lock_guard_tree(row), make_guard_prefix(row), ""));
     }
-    if (!new_rows.empty()) transaction.mark_schema_change(kBarrierTree);
+    if (!new_rows.empty()) transaction.mark_schema_change(kUnversionedBarrierTree);
     return {};
   }));
   GuardValues values;
