@@ -11,15 +11,20 @@ class LargeEntryTest : public Scenario {
   static constexpr std::size_t kEntryBytes = std::size_t{17} << 20U;
   static constexpr std::size_t kRowBytes = 2500;
 
-  static TransactionPlan plan_large_write() {
-    return {.body = [](RecordingTransaction& recording) -> Result<void> {
+  TransactionPlan plan_large_write() {
+    return {.body = [this](RecordingTransaction& recording) -> Result<void> {
       Transaction& transaction = recording.get_transaction();
-      const TreeId tree = TRY(transaction.create_tree());
-      for (std::size_t row = 0; row < kEntryBytes / kRowBytes; ++row) {
-        TRY(transaction.insert(tree, fmt::format("{:08}", row), std::string(kRowBytes, 'x')));
-      }
-      return recording.write_register(kZ, {.row_tree = tree});
+      tree_ = TRY(transaction.create_tree());
+      TRY(write_rows(transaction, 'x'));
+      return recording.write_register(kZ, {.row_tree = tree_});
     }};
+  }
+
+  Result<void> write_rows(Transaction& transaction, char filler) {
+    for (std::size_t row = 0; row < kEntryBytes / kRowBytes; ++row) {
+      TRY(transaction.put(tree_, fmt::format("{:08}", row), std::string(kRowBytes, filler)));
+    }
+    return {};
   }
 
   // Counts the large messages of type T that are sent to destination while the first is in transit.
@@ -43,6 +48,8 @@ class LargeEntryTest : public Scenario {
   void adjust_options(ClusterOptions& options) override {
     options.engine.spill_page_count = kEntryBytes;
   }
+
+  TreeId tree_ = PageId::kNone;
 };
 
 TEST_F(LargeEntryTest, OutcomeTimeoutGrowsWithTheEntry) {
@@ -58,8 +65,12 @@ TEST_F(LargeEntryTest, OutcomeTimeoutGrowsWithTheEntry) {
 }
 
 TEST_F(LargeEntryTest, WriterFetchesItOnce) {
+  // A writer gets no redo of the new pages of a load, so the entry must change existing pages.
+  ASSERT_EQ(wait_for_outcome(start(kWriterA, plan_large_write())), Outcome::kCommitted);
   drop<ChosenEntry>({kWriterA}, {kWriterB});
-  start(kWriterA, plan_large_write());
+  start(kWriterA, {.body = [this](RecordingTransaction& recording) {
+          return write_rows(recording.get_transaction(), 'y');
+        }});
   EXPECT_EQ(count_slow_replies<FetchReply>(kWriterB), 1);
 }
 
