@@ -48,6 +48,12 @@ def define_application_cases(run_options: str) -> list[Case]:
             Case("closed", run_options)]
 
 
+def define_rate_cases(rates: list[int], client_count: int, run_options: str = "") -> list[Case]:
+    """Offers each of `rates`, in thousands of transactions per second, and then a closed loop."""
+    return [*(Case(f"{rate}k", f"{run_options} --rate {rate}000", (client_count,))
+              for rate in rates), Case("closed", run_options, (client_count,))]
+
+
 def define_degraded_comparison(fault_options: str) -> Comparison:
     return Comparison("freight", [Case("40k", "--rate 40000", seconds=20)],
                       cluster_options=f"--segments 200 {fault_options}", min_zone_rtt_ms=1)
@@ -61,6 +67,14 @@ HOT_ROWS_CASE = Case("2k", "--rate 2000")
 COMPARISONS = {
     **{mix: Comparison(mix, [Case("default")], [define_best_case("default")], UNLIMITED_TRIES)
        for mix in ("services", "services-serial", "services-uuid")},
+    "services-rates": Comparison(
+        "services",
+        [*define_rate_cases([4, 6, 8, 10], 900), Case("wait-6k", f"{WAIT} --rate 6000"),
+         Case("wait", WAIT)],
+        define_rate_cases([4, 6, 8], 96), UNLIMITED_TRIES),
+    "application-rates": Comparison(
+        "application", [*define_rate_cases([24, 30], 900, HOT_ONE_SHOT), Case("interactive")],
+        [Case("closed", HOT_ONE_SHOT, (96,))]),
     "hot-rows": Comparison("hot-rows", [HOT_ROWS_CASE],
                            [Case("2k", "--rate 2000", (96,))], UNLIMITED_TRIES),
     "hot-rows-cache-lag": Comparison("hot-rows", [HOT_ROWS_CASE], [], UNLIMITED_TRIES,
