@@ -51,6 +51,19 @@ any change of a unique key waits for `FOR KEY SHARE`.
 Testers found what a second execution must not repeat. `setval` and the slot functions now first get the turns and a current snapshot, and the
 statement is not repeated after them. The barrier of a table's first guard changed the schema version, and so stopped every snapshot from moving.
 
+## Rates
+
+`benchmarks/compare.py services-wait tpcc-wait --zone-rtt-ms 1 --scale 20 --warehouses 16` at `16ca3c11`, on 32 cores. Each cell is one closed loop of 5 s,
+with clients that never retry. No transaction failed, and the data checks passed.
+
+| Load | Quorate | PostgreSQL 18, 96 clients |
+|---|---|---|
+| `services`, commits/s | 10,367 at a p99 of 2,179 ms, with 900 clients | 9,298 at a p99 of 19 ms |
+| TPC-C, new orders/s | 545 at a p99 of 889 ms, with 384 clients | The run was cut off by a time limit |
+
+The target of 1.5 times PostgreSQL's rate is missed. Neither load was profiled. A TPC-C transaction holds its district or warehouse through a
+round trip for each later lock or query, which is the likely limit.
+
 ## Next steps
 
 - Move the snapshot across the schema change of an unrelated table. The catalog has to follow it.
