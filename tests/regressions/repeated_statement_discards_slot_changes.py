@@ -41,9 +41,7 @@ def reproduce_bug(options: argparse.Namespace) -> None:
                 future.result(timeout=30)
                 consumer.execute("COMMIT")
             except psycopg.errors.SerializationFailure:
-                # As in PostgreSQL, a statement that fails has still consumed the changes.
                 consumer.execute("ROLLBACK")
-                continue
             consumer.execute(CONSUME_CHANGES)
             change_count, = consumer.execute("SELECT change_count FROM totals").fetchall()[0]
             if change_count != 3:

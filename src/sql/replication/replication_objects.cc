@@ -67,13 +67,16 @@ Result<void> advance_slot(StatementContext& statement_context, Arguments argumen
                           const RowAppender& append_row) {
   SessionContext& context = *TRY(begin_slot_function(statement_context));
   const Lsn lsn = std::min<Lsn>(arguments[1].get_integer(), TRY(flush_changes(context)));
-  const SlotLease lease = TRY(SlotLease::acquire_slot(context, get_name(arguments[0])));
-  const Lsn old_lsn = lease.get_slot().confirmed_lsn;
-  TRY(lease.release_slot(lsn));
-  if (lsn >= old_lsn) return append_row({arguments[0], make_value(lsn)});
-  return make_error(ErrorCode::kObjectNotInPrerequisiteState,
-                    R"(cannot move replication slot "{}" back by {} bytes)", get_name(arguments[0]),
-                    old_lsn - lsn);
+  const std::string name = get_name(arguments[0]);
+  return use_slot_cursor(context, name, [&](SlotCursor& cursor) -> Result<void> {
+    if (lsn < cursor.lsn) {
+      return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                        R"(cannot move replication slot "{}" back by {} bytes)", name,
+                        cursor.lsn - lsn);
+    }
+    cursor.lsn = lsn;
+    return append_row({arguments[0], make_value(lsn)});
+  });
 }
 
 struct ChangeQuery {
@@ -88,20 +91,22 @@ struct ChangeQuery {
       return make_error(ErrorCode::kNullValueNotAllowed,
                         "the slot name and the options must not be null");
     }
-    const SlotLease lease = TRY(SlotLease::acquire_slot(context, get_name(arguments[0])));
-    const Result<Lsn> lsn = append_changes(context, lease, arguments, append_row);
-    Result<void> release = lease.release_slot(consumes ? lsn.value_or(0) : 0);
-    return lsn ? release : Failure(lsn.error());
+    return use_slot_cursor(
+        context, get_name(arguments[0]), [&](SlotCursor& cursor) -> Result<void> {
+          const Lsn lsn = TRY(append_changes(context, cursor, arguments, append_row));
+          if (consumes) cursor.lsn = lsn;
+          return {};
+        });
   }
 
   // Returns the end of the last record.
-  Result<Lsn> append_changes(SessionContext& context, const SlotLease& lease, Arguments arguments,
+  Result<Lsn> append_changes(SessionContext& context, const SlotCursor& cursor, Arguments arguments,
                              const RowAppender& append_row) const {
     std::vector<PluginOption> options;
     for (std::size_t index = 3; index < arguments.size(); index += 2) {
       options.push_back({get_name(arguments[index]), get_name(arguments[index + 1])});
     }
-    const std::string& plugin_name = lease.get_slot().plugin_name;
+    const std::string& plugin_name = cursor.lease.get_slot().plugin_name;
     std::unique_ptr<OutputPlugin> plugin = TRY(create_output_plugin(context, plugin_name, options));
     if (plugin->has_binary_output() && !is_binary) {
       return make_error(ErrorCode::kFeatureNotSupported,
@@ -120,12 +125,12 @@ struct ChangeQuery {
     Lsn end_lsn = TRY(flush_changes(context));
     if (!arguments[1].is_null()) end_lsn = std::min<Lsn>(end_lsn, arguments[1].get_integer());
     const std::int64_t max_row_count = arguments[2].is_null() ? 0 : arguments[2].get_integer();
-    Lsn lsn = lease.get_slot().confirmed_lsn;
+    Lsn lsn = cursor.lsn;
     const auto has_more = [&] {
       return lsn < end_lsn && (max_row_count == 0 || row_count < max_row_count);
     };
     const std::unique_ptr<Transaction> snapshot = TRY(context.independent_runner->begin({}));
-    TRY(lease.read_owned_slot(*snapshot));
+    TRY(cursor.lease.read_owned_slot(*snapshot));
     while (has_more()) {
       TRY(read_feed_batch(*snapshot, lsn, [&](const FeedRecord& record) -> Result<bool> {
         if (record.end_lsn > end_lsn) {

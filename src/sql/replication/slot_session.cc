@@ -32,6 +32,12 @@ SlotOwner make_owner(const SessionContext& context, const FeedState::OwnerToken&
           context.process_id};
 }
 
+SlotSession& get_slot_session(SessionContext& context, Transaction& transaction) {
+  if (!context.slot_session)
+    context.slot_session = std::make_shared<SlotSession>(get_feed_state(transaction));
+  return *context.slot_session;
+}
+
 // Returns a slot that no other session owns.
 Result<ReplicationSlot> read_unused_slot(const SessionContext& context, Transaction& transaction,
                                          const std::string& name) {
@@ -119,11 +125,8 @@ Result<CreatedSlot> create_slot(SessionContext& context, ReplicationSlot slot) {
   std::vector<ObjectId> recorded_versions;
   for (;; wait_after_lost_batch()) {
     std::unique_ptr<Transaction> snapshot = TRY(runner.begin(kStrong));
-    if (slot.is_temporary) {
-      if (!context.slot_session)
-        context.slot_session = std::make_shared<SlotSession>(get_feed_state(*snapshot));
-      slot.owner = make_owner(context, context.slot_session->token);
-    }
+    if (slot.is_temporary)
+      slot.owner = make_owner(context, get_slot_session(context, *snapshot).token);
     std::vector<ObjectId> versions = TRY(list_published_versions(context, *snapshot));
     if (versions == recorded_versions) {
       std::optional<CreatedSlot> created = TRY(try_create_slot(runner, std::move(snapshot), slot));
@@ -142,6 +145,10 @@ Result<CreatedSlot> create_slot(SessionContext& context, ReplicationSlot slot) {
 }
 
 Result<void> drop_slot(SessionContext& context, const std::string& name, bool waits) {
+  if (context.slot_session) {
+    if (const auto entry = context.slot_session->cursors.extract(name))
+      static_cast<void>(entry.mapped().lease.release_slot(0));
+  }
   for (;; sleep_fiber(kDropPollInterval)) {
     Result<void> result = context.independent_runner->run_one_shot(
         kStrong, [&](Transaction& transaction) -> Result<void> {
@@ -156,6 +163,7 @@ Result<SlotLease> SlotLease::acquire_slot(SessionContext& context, const std::st
   SlotLease lease(context);
   TRY(convert_unknown_outcome(context.independent_runner->run_one_shot(
       kStrong, [&](Transaction& transaction) -> Result<void> {
+        get_slot_session(context, transaction);
         lease.token_ = std::make_unique<FeedState::OwnerToken>(get_feed_state(transaction));
         lease.slot_ = TRY(read_unused_slot(context, transaction, name));
         TRY(check_valid(lease.slot_));
@@ -195,6 +203,36 @@ Result<void> SlotLease::release_slot(Lsn confirmed_lsn) const {
         if (!slot.is_temporary) slot.owner.reset();
         return write_slot(transaction, slot);
       });
+}
+
+Result<void> use_slot_cursor(SessionContext& context, const std::string& name,
+                             absl::FunctionRef<Result<void>(SlotCursor&)> function) {
+  if (context.slot_session) {
+    std::map<std::string, SlotCursor>& cursors = context.slot_session->cursors;
+    if (const auto entry = cursors.find(name); entry != cursors.end())
+      return function(entry->second);
+  }
+  SlotCursor cursor{TRY(SlotLease::acquire_slot(context, name))};
+  cursor.lsn = cursor.lease.get_slot().confirmed_lsn;
+  Result<void> result = function(cursor);
+  if (cursor.lsn != cursor.lease.get_slot().confirmed_lsn) {
+    context.slot_session->cursors.emplace(name, std::move(cursor));
+    return result;
+  }
+  Result<void> release = convert_unknown_outcome(cursor.lease.release_slot(0));
+  return result ? release : result;
+}
+
+void close_slot_cursors(SessionContext& context, bool stores_positions) {
+  if (!context.slot_session) return;
+  for (const auto& [name, cursor] : std::exchange(context.slot_session->cursors, {})) {
+    const Result<void> result = cursor.lease.release_slot(stores_positions ? cursor.lsn : 0);
+    if (result || !stores_positions) continue;
+    context.add_warning(ErrorCode::kWarning,
+                        fmt::format(R"(replication slot "{}" may repeat changes, because its )"
+                                    "position could not be stored: {}",
+                                    name, result.error()->message));
+  }
 }
 
 std::optional<std::string_view> get_invalidation_name(const ReplicationSlot& slot) {

@@ -1,8 +1,11 @@
 #pragma once
 
 // One session's use of replication slots. Every change is an independent transaction, which a
-// rollback of the session's own does not undo.
+// rollback of the session's own does not undo. See SlotCursor for the position.
 
+#include <absl/functional/function_ref.h>
+
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -11,14 +14,6 @@
 #include "txn/feed/replication_slots.h"
 
 namespace quorate {
-
-// Keeps the temporary slots of a session.
-class SlotSession {
- public:
-  explicit SlotSession(FeedState& state) : token(state) {}
-
-  const FeedState::OwnerToken token;
-};
 
 // Fails unless the role is a superuser or has REPLICATION.
 Result<void> check_replication_privilege(const SessionContext& context);
@@ -61,6 +56,32 @@ class SlotLease {
   std::unique_ptr<FeedState::OwnerToken> token_;
   ReplicationSlot slot_;
 };
+
+// A slot that SQL functions of the open transaction use.
+struct SlotCursor {
+  SlotLease lease;
+  // Where the next function continues. It is not stored yet, because the transaction can still fail
+  // with kSerializationFailure, and its retry needs the same changes.
+  Lsn lsn = 0;
+};
+
+class SlotSession {
+ public:
+  explicit SlotSession(FeedState& state) : token(state) {}
+
+  // Keeps the temporary slots of the session.
+  const FeedState::OwnerToken token;
+  // By slot name.
+  std::map<std::string, SlotCursor> cursors;
+};
+
+// Calls function with the cursor of the slot. If the cursor has moved, the session owns the slot
+// until close_slot_cursors. Otherwise the slot is released at once.
+Result<void> use_slot_cursor(SessionContext& context, const std::string& name,
+                             absl::FunctionRef<Result<void>(SlotCursor&)> function);
+
+// Releases the slots of all cursors. A position that cannot be stored gives a warning.
+void close_slot_cursors(SessionContext& context, bool stores_positions);
 
 // Returns the value of pg_replication_slots.invalidation_reason, or nullopt for a valid slot.
 [[nodiscard]] std::optional<std::string_view> get_invalidation_name(const ReplicationSlot& slot);

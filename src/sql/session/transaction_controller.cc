@@ -17,6 +17,7 @@
 #include "sql/foreign_key/after_triggers.h"
 #include "sql/foreign_key/referential_actions.h"
 #include "sql/plan_cache/plan_properties.h"
+#include "sql/replication/slot_session.h"
 #include "sql/session/lock_tables.h"
 #include "sql/session/replay.h"
 #include "txn/conflict_error.h"
@@ -502,6 +503,7 @@ Result<void> TransactionController::commit() {
   const std::vector<PostCommitTask> tasks = std::exchange(state_.execution.post_commit_tasks, {});
   const bool has_notified = result && state_.execution.notifications;
   end_transaction(result.has_value());
+  close_slot_cursors(context_, /*stores_positions=*/result.has_value());
   if (has_notified && context_.listener) context_.listener->receive_own_notifications();
   for (const PostCommitTask& task : tasks) {
     if (!result) break;
@@ -515,7 +517,10 @@ Result<void> TransactionController::commit() {
 
 Result<void> TransactionController::roll_back() {
   Result<void> result = publish_rollback(/*is_ending=*/true);
+  // As in PostgreSQL, a client that never commits still consumes its slots.
+  const bool stores_positions = result && state_.status != TransactionStatus::kFailed;
   end_transaction(/*is_committed=*/false);
+  close_slot_cursors(context_, stores_positions);
   return result;
 }
 
@@ -536,6 +541,8 @@ Result<void> TransactionController::fail(bool has_lost) {
   if (!state_.execution.has_savepoint || state_.status == TransactionStatus::kIdle)
     result = publish_rollback(/*is_ending=*/true);
   context_.freezer.record_statement_failure();
+  if (has_lost || !state_.execution.has_savepoint || state_.status == TransactionStatus::kIdle)
+    close_slot_cursors(context_, /*stores_positions=*/false);
   if (state_.status == TransactionStatus::kIdle) {
     end_transaction(/*is_committed=*/false);
     return result;

@@ -54,6 +54,38 @@ TEST_F(ChangeFeedTest, ReexecutionConsumesChangesOnce) {
   EXPECT_THAT(session_.select_rows("SELECT count(*) FROM audit"), has_responses("3"));
 }
 
+TEST_F(ChangeFeedTest, RetryOfAFailedTransactionGetsTheSameChanges) {
+  session_.run_statements("CREATE TABLE audit (line text); INSERT INTO t VALUES (1)");
+  const std::string consume = fmt::format("INSERT INTO audit {}", kGetChanges);
+  for (const std::string& sql :
+       {consume, fmt::format("{}; {}", kGetChanges, consume + " UNION ALL SELECT 'end'"),
+        std::string("INSERT INTO audit VALUES ('end'); "
+                    "SELECT pg_replication_slot_advance('slot', pg_current_wal_lsn())")}) {
+    session_.run_statements("BEGIN");
+    session_.run_statements(sql);
+    writer_.forced_conflict_count = 1;
+    EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("ERROR 40001"));
+  }
+  EXPECT_THAT(session_.execute_query(consume + "; SELECT 1 / 0").back(), "ERROR 22012");
+  session_.run_statements(consume);
+  EXPECT_THAT(session_.select_rows("SELECT count(*) FROM audit"), has_responses("3"));
+  EXPECT_THAT(get_changes(), has_responses());
+}
+
+TEST_F(ChangeFeedTest, TransactionOwnsAConsumedSlotUntilItsRollback) {
+  session_.run_statements("INSERT INTO t VALUES (1)");
+  session_.run_statements("BEGIN");
+  EXPECT_EQ(session_.select_rows(kGetChanges).size(), 3);
+  EXPECT_THAT(session_.select_rows(kGetChanges), has_responses());
+  EXPECT_EQ(peer_.execute_query(kGetChanges).back(), "ERROR 55006");
+  session_.run_statements("ROLLBACK");
+  EXPECT_THAT(get_changes(), has_responses());
+
+  session_.run_statements("INSERT INTO t VALUES (2)");
+  session_.run_statements(fmt::format("{}; SELECT pg_drop_replication_slot('slot')", kGetChanges));
+  EXPECT_THAT(peer_.select_rows("SELECT slot_name FROM pg_replication_slots"), has_responses());
+}
+
 TEST_F(ChangeFeedTest, EachChangeHasTheDefinitionOfItsTime) {
   session_.run_statements(
       "INSERT INTO t VALUES (1); ALTER TABLE t ADD note text DEFAULT 'old'; "
