@@ -55,7 +55,7 @@ constexpr auto kKnownDifferences = std::to_array<KnownDifference>({
     {R"re(SELECT "(substring|regexp_replace)"\(NULL.* => type 25: NULL)re", "error 0A000"},
     {R"re(SELECT "([blr]trim|like_escape|length)".*NULL::bytea.* => type \d+: NULL)re",
      "error 0A000"},
-    {R"re(SELECT "(gcd|lcm|pg_size_pretty)".*NULL::numeric.* => type \d+: NULL)re", "error 0A000"},
+    {R"re(SELECT "(gcd|lcm)".*NULL::numeric.* => type \d+: NULL)re", "error 0A000"},
     {R"re(SELECT "(overlaps|timezone)".*NULL::time without.* => type \d+: NULL)re", "error 0A000"},
     {R"(SELECT (NULL::bytea !?~~ .*|.* !?~~ NULL::bytea) => type 16: NULL)", "error 0A000"},
     {R"(SELECT array_agg.*\[\]\)\) input .*)", "error 0A000"},

@@ -8,6 +8,8 @@
 #include "types/formats/bytes_format.h"
 #include "types/functions/digest.h"
 #include "types/functions/registry.h"
+#include "types/numeric/numeric.h"
+#include "types/numeric/numeric_format.h"
 #include "types/text.h"
 #include "types/utf8.h"
 
@@ -102,16 +104,30 @@ std::string format_hexadecimal(std::int64_t number) {
 }
 
 // Uses the largest unit in which the size is at least 10.
-std::string format_size(std::int64_t bytes) {
-  const __int128 magnitude = bytes < 0 ? -__int128{bytes} : bytes;
-  if (magnitude < 10240) return fmt::format("{} bytes", bytes);
-  auto half_units = static_cast<std::int64_t>(magnitude / 512);
-  static constexpr std::array kUnits = {"kB", "MB", "GB", "TB", "PB"};
-  std::size_t unit = 0;
-  for (; half_units >= 20479 && unit + 1 < kUnits.size(); ++unit) {
-    half_units /= 1024;
+Result<std::string> format_size(const Value& bytes) {
+  static constexpr std::array kUnits = {"bytes", "kB", "MB", "GB", "TB", "PB"};
+  const auto is_below = [](const Value& size, int limit) {
+    return std::is_lt(compare_numerics(size, make_numeric(limit))) &&
+           std::is_gt(compare_numerics(size, make_numeric(-limit)));
+  };
+  Value size = bytes;
+  std::size_t unit_index = 0;
+  if (!is_below(size, 10240)) {
+    // Counts half units until the result is rounded.
+    size = TRY(divide_numerics_truncated(size, make_numeric(512)));
+    for (unit_index = 1; !is_below(size, 20479) && unit_index + 1 < kUnits.size(); ++unit_index) {
+      size = TRY(divide_numerics_truncated(size, make_numeric(1024)));
+    }
+    size = TRY(add_numerics(size, make_numeric(get_numeric_sign(size))));
+    size = TRY(divide_numerics_truncated(size, make_numeric(2)));
   }
-  return fmt::format("{}{} {}", bytes < 0 ? "-" : "", (half_units + 1) / 2, kUnits.at(unit));
+  std::string text;
+  append_numeric(size, text);
+  return fmt::format("{} {}", text, kUnits.at(unit_index));
+}
+
+Result<std::string> format_integer_size(std::int64_t bytes) {
+  return format_size(make_numeric(bytes));
 }
 
 }  // namespace
@@ -130,7 +146,8 @@ void register_encoding_functions(Registry& registry) {
   registry.add_function("get_byte", {kBytea, kInt4}, kInt4, adapt<get_byte>());
   registry.add_function("to_hex", {kInt4}, kText, adapt<format_hexadecimal<std::uint32_t>>());
   registry.add_function("to_hex", {kInt8}, kText, adapt<format_hexadecimal<std::uint64_t>>());
-  registry.add_function("pg_size_pretty", {kInt8}, kText, adapt<format_size>());
+  registry.add_function("pg_size_pretty", {kInt8}, kText, adapt<format_integer_size>());
+  registry.add_function("pg_size_pretty", {kNumeric}, kText, adapt<format_size>());
 }
 
 }  // namespace quorate

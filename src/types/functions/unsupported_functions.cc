@@ -55,7 +55,6 @@ void add_function_overloads(OverloadTable<Function>& functions) {
   functions.add_unsupported_overload("length", {kBytea, kName});
   functions.add_unsupported_overload("make_timestamptz",
                                      {kInt4, kInt4, kInt4, kInt4, kInt4, kFloat8, kText});
-  functions.add_unsupported_overload("pg_size_pretty", {kNumeric});
   functions.add_unsupported_overload("regexp_replace", {kText, kText, kText, kInt4});
   functions.add_unsupported_overload("regexp_replace", {kText, kText, kText, kInt4, kInt4});
   functions.add_unsupported_overload("regexp_replace", {kText, kText, kText, kInt4, kInt4, kText});

@@ -47,3 +47,7 @@ SELECT '1'::"interval"(3);
 -- unsupported
 SELECT NULL::nummultirange;
 SELECT NULL::_macaddr;
+
+SELECT size, pg_size_pretty(size), pg_size_pretty(-size), pg_size_pretty(size::bigint)
+  FROM unnest('{0, 10.50, 10239.9, 10240, 10485247, 10485248, 10736893952, 9e18}'::numeric[]) size;
+SELECT size, pg_size_pretty(size) FROM unnest('{1e30, NaN, Infinity, -Infinity}'::numeric[]) size;
