@@ -86,6 +86,13 @@ class ReadCommittedTest : public LaggingSessionFixture {
     run_statement(second_, "SET search_path = schedules");
   }
 
+  // Other tests of this process compare the catalogs of the shared server.
+  ~ReadCommittedTest() override {
+    run_statement(second_, "ROLLBACK");
+    run_statement(first_, "ROLLBACK");
+    run_statement(first_, "DROP SCHEMA schedules CASCADE");
+  }
+
   Client draw_client() {
     const bool asks_for_level = random_() % 2 == 0;
     Client client{.begin = asks_for_level ? "BEGIN ISOLATION LEVEL READ COMMITTED" : "BEGIN"};
