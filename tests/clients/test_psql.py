@@ -77,6 +77,13 @@ def test_describe_enum(psql):
     assert "public | lane | lane | 4 | fast | quorate | |" in lines, "\n".join(lines)
 
 
+def test_describe_partitioned_tables(psql):
+    lines = psql(
+        "CREATE TABLE scans (day int) PARTITION BY LIST (day);\n"
+        "CREATE TABLE scans_1 PARTITION OF scans FOR VALUES IN (1);\n\\dP+\nDROP TABLE scans")
+    assert any(line.startswith("public | scans | quorate |") for line in lines), "\n".join(lines)
+
+
 def test_roles(psql, run_client, environment):
     psql("CREATE USER clerk; GRANT SELECT, INSERT ON depots TO clerk")
     # With setsid, psql has no terminal and reads the password from standard input.

@@ -12,6 +12,7 @@
 #include "sql/binder/column_tracing.h"
 #include "sql/binder/grouping.h"
 #include "sql/binder/grouping_sets.h"
+#include "sql/plan/traversal.h"
 #include "sql/plan/vector_operations.h"
 
 namespace quorate::binder {
@@ -58,6 +59,21 @@ Result<void> append_select_item(const Clause& clause, const ast::SelectItem& ite
   return {};
 }
 
+// Moves the inherited locks of the views and subqueries that PostgreSQL merges into the enclosing
+// query from node to tables.
+void take_inherited_locks(Node& node, std::vector<plan::LockedTable>& tables) {
+  if (auto* lock = node.get_if<plan::Lock>()) {
+    if (!lock->is_inherited || node.inputs[0].get_if<plan::Sort>() != nullptr) return;
+    plan::append_elements(std::move(lock->tables), tables);
+    Node input = std::move(node.inputs[0]);
+    node = std::move(input);
+  }
+  if (!plan::is_any_of<plan::Project, plan::Filter, plan::Join, plan::Sort>(node)) return;
+  for (Node& input : node.inputs) {
+    take_inherited_locks(input, tables);
+  }
+}
+
 // Builds the tree of one SELECT, in the order in which SQL evaluates its clauses. GROUP BY, ORDER
 // BY and DISTINCT refer to targets: the select list, followed by the keys that are not in it. A key
 // is thereby evaluated once, even if it is volatile.
@@ -84,6 +100,7 @@ class SelectBinder {
     if (!postpones_set_functions()) add_set_functions(std::exchange(calls_.set_functions, {}));
     add_sort_and_distinct();
     add_set_functions(std::move(calls_.set_functions));
+    if (from_.is_locked) call_routines_before_lock();
     if (!from_.locked_tables.empty()) {
       state_.plan.is_writing = true;
       ++state_.locking_query_count;
@@ -422,6 +439,34 @@ class SelectBinder {
     if (select_.is_distinct) root_ = make_node(distinct, std::move(root_));
     if (!sort.keys.empty()) root_ = make_node(std::move(sort), std::move(root_));
     if (!select_.distinct_on.empty()) root_ = make_node(std::move(distinct), std::move(root_));
+  }
+
+  [[nodiscard]] bool calls_volatile_routine(const Expression& value) const {
+    return state_.plan.calls_volatile_routine &&
+           contains_expression(value, [](const Expression& part) {
+             if (const auto* call = part.get_if<plan::SystemCall>()) {
+               return call->owner != nullptr && call->function->is_volatile;
+             }
+             const auto* subquery = part.get_if<plan::SubqueryReference>();
+             return subquery != nullptr && subquery->has_volatile_call;
+           });
+  }
+
+  // PostgreSQL computes the select list before it locks a row, and then skips a row that a routine
+  // has changed. A select list without a routine changes no row, so it follows the lock.
+  void call_routines_before_lock() {
+    const auto calls_routine = [&](const OutputColumn& target) {
+      return calls_volatile_routine(target.value);
+    };
+    if (std::ranges::none_of(targets_, calls_routine)) return;
+    take_inherited_locks(root_, from_.locked_tables);
+    std::vector<plan::Assignment> assignments;
+    for (OutputColumn& target : targets_) {
+      if (is_volatile(target.value) || calls_routine(target)) {
+        assign_column(target.value, assignments);
+      }
+    }
+    root_ = add_projection(std::move(root_), std::move(assignments));
   }
 
   Result<void> add_limit() {

@@ -171,7 +171,9 @@ class LockOperator final : public Operator {
     const auto skips_rows = [](const plan::LockedTable& locked) {
       return locked.lock.policy == RowLockPolicy::kSkipLocked;
     };
-    if (!get_frame().plan.is_modifying && std::ranges::none_of(lock_.tables, skips_rows)) {
+    const Plan& plan = get_frame().plan;
+    if (!plan.is_modifying && !plan.has_nested_writes() &&
+        std::ranges::none_of(lock_.tables, skips_rows)) {
       get_input().limit_rows(row_count);
     }
   }

@@ -87,7 +87,7 @@ class ReadCommittedTest : public LaggingSessionFixture {
   }
 
   // Other tests of this process compare the catalogs of the shared server.
-  ~ReadCommittedTest() override {
+  void TearDown() override {
     run_statement(second_, "ROLLBACK");
     run_statement(first_, "ROLLBACK");
     run_statement(first_, "DROP SCHEMA schedules CASCADE");

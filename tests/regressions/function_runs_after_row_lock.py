@@ -1,6 +1,6 @@
-"""FOR UPDATE locks a row before a function of the select list changes it, so the row is returned.
+"""FOR UPDATE skips a row that a function of the select list changes, as PostgreSQL does.
 
-PostgreSQL calls the function first, and then skips the row. --control omits FOR UPDATE.
+--control omits FOR UPDATE.
 """
 import argparse
 
