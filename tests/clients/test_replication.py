@@ -290,6 +290,36 @@ def test_subscription_follows_a_partitioned_table(publisher, subscriber, uses_ro
     execute(subscriber, "DROP SUBSCRIPTION copy")
 
 
+@pytest.mark.parametrize("is_running", [False, True])
+def test_publications_with_different_roots_copy_no_row_twice(publisher, subscriber, is_running):
+    def wait_for_stream_error():
+        read_log = "SELECT pg_read_file(current_setting('data_directory') || '/../node0.log')"
+        wait_until(lambda: "under different names" in execute(subscriber, read_log)[0][0])
+
+    def set_root_option(value):
+        execute(publisher, f"ALTER PUBLICATION roots SET (publish_via_partition_root = {value})")
+
+    for dsn in publisher, subscriber:
+        execute(dsn, "CREATE TABLE scans (id int) PARTITION BY LIST (id);"
+                     "CREATE TABLE other_scans PARTITION OF scans DEFAULT")
+    execute(publisher, "INSERT INTO scans VALUES (1), (2);"
+                       "CREATE PUBLICATION roots FOR TABLE scans;"
+                       "CREATE PUBLICATION everything FOR ALL TABLES")
+    set_root_option(not is_running)
+    execute(subscriber,
+            f"CREATE SUBSCRIPTION copy CONNECTION '{publisher}' PUBLICATION roots, everything")
+    if is_running:
+        wait_for_subscriber(publisher, subscriber)
+        set_root_option(True)
+    wait_for_stream_error()
+    assert execute(subscriber, "TABLE scans ORDER BY id") == ([(1,), (2,)] if is_running else [])
+    set_root_option(False)
+    execute(subscriber, "ALTER SUBSCRIPTION copy REFRESH PUBLICATION")
+    wait_for_subscriber(publisher, subscriber)
+    assert execute(subscriber, "TABLE scans ORDER BY id") == [(1,), (2,)]
+    execute(subscriber, "DROP SUBSCRIPTION copy")
+
+
 def test_test_decoding_prints_what_postgresql_prints(publisher, subscriber):
     def list_changes(dsn):
         execute(dsn, TYPES_SCHEMA + "CREATE PUBLICATION everything FOR ALL TABLES")

@@ -35,6 +35,7 @@ class ChangeStream {
         runner_(*context.independent_runner),
         channel_(context.sink.get_copy_channel()),
         lease_(lease),
+        plugin_(*plugin),
         decoder_(context, std::move(plugin), std::bind_front(&ChangeStream::send_data, this)),
         status_(std::move(consumer)),
         record_reply_(std::move(record_reply)) {}
@@ -43,6 +44,7 @@ class ChangeStream {
     std::unique_ptr<Transaction> snapshot = TRY(runner_.begin({}));
     end_lsn_ = TRY(read_feed_header(*snapshot)).end_lsn;
     snapshot.reset();
+    TRY(plugin_.check_publications());
     if (start_lsn > end_lsn_) {
       return make_error(ErrorCode::kObjectNotInPrerequisiteState,
                         "requested position {} is beyond the end of the change feed at {}, so it "
@@ -76,9 +78,13 @@ class ChangeStream {
     const std::unique_ptr<Transaction> snapshot = TRY(runner_.begin({}));
     TRY(lease_.read_owned_slot(*snapshot));
     end_lsn_ = TRY(read_feed_header(*snapshot)).end_lsn;
-    if (status_.sent_lsn >= end_lsn_) return false;
     // The text of a regclass value names the current relation.
-    context_.set_catalog(TRY(context_.shared.catalogs.get_catalog(*snapshot)));
+    if (auto catalog = TRY(context_.shared.catalogs.get_catalog(*snapshot));
+        catalog.get() != context_.catalog) {
+      context_.set_catalog(std::move(catalog));
+      TRY(plugin_.check_publications());
+    }
+    if (status_.sent_lsn >= end_lsn_) return false;
     TRY(read_feed_batch(*snapshot, status_.sent_lsn, [&](const FeedRecord& record) -> Result<bool> {
       TRY(decoder_.decode_record(*snapshot, record));
       status_.sent_lsn = record.end_lsn;
@@ -180,6 +186,8 @@ class ChangeStream {
   TransactionRunner& runner_;
   CopyChannel& channel_;
   const SlotLease& lease_;
+  // Owned by decoder_.
+  const OutputPlugin& plugin_;
   ChangeDecoder decoder_;
   // sent_lsn is never inside a record, unless the client has started there.
   ConsumerStatus status_;

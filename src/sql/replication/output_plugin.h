@@ -42,6 +42,8 @@ class OutputPlugin {
   virtual ~OutputPlugin() = default;
 
   [[nodiscard]] virtual bool has_binary_output() const = 0;
+  // Fails if the consumer cannot follow its publications as the session's catalog defines them.
+  [[nodiscard]] virtual Result<void> check_publications() const { return {}; }
   // A transaction without an included change is not shown.
   virtual Result<bool> includes_event(const TableVersion& /*table*/, TriggerEvent /*event*/) {
     return true;
