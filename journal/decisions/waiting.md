@@ -36,6 +36,7 @@ So this departs from "claims are hints that expire" for rows. A turn is lost onl
 
 Sessions that do not wait can still pass a holder. A log entry therefore marks the attempts that had their turns, in a field that only votes used. Each writer with waiting
 sessions remembers the last unmarked write of each page, and a changed read fails the commit only on such a page (Q4).
+Every marked attempt passes that record on among its pages. At first only splits and merges did, so an update of a primary key hid a new child from the deletion of its parent.
 
 ## What the seeds found
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "page/page_map.h"
-#include "page/redo.h"
 
 namespace quorate {
 namespace {
@@ -13,13 +12,6 @@ constexpr unsigned kBucketBits = 15;
 // The low bits of the hash are equal for the pages that have one number in different slots.
 std::size_t get_bucket_index(PageId page) {
   return hash_page(page) >> (64U - kBucketBits);
-}
-
-// A split allocates a page, and a merge frees one by formatting it.
-bool moves_entries(const Record& record) {
-  PageOperation operation;
-  return record.base_version == 0 ||
-         (Decoder(record.redo).read(operation) && std::holds_alternative<FormatPage>(operation));
 }
 
 }  // namespace
@@ -32,15 +24,14 @@ void OptimisticWrites::record_attempts(std::string_view attempts, std::uint64_t 
   for_each_attempt(attempts, [&](const AttemptRecords& attempt) {
     std::uint64_t write_count = applied_count;
     if (attempt.has_row_turns()) {
-      // A split or merge takes the earlier writes along to other pages.
-      if (last_write_count_ == 0 || std::ranges::none_of(attempt.records, moves_entries)) return;
+      // A split, a merge or the change of a key takes the earlier writes along to other pages.
       write_count = 0;
       for (const Record& record : attempt.records) {
         write_count = std::max(write_count, get_write_count(record.page));
       }
     }
     for (const Record& record : attempt.records) {
-      record_write(record.page, write_count);
+      if (write_count > get_write_count(record.page)) record_write(record.page, write_count);
     }
   });
 }
