@@ -14,9 +14,12 @@ from servers import create_directory, run_process, start_quorate
 
 # The options of `cluster start`, the mix, and the options of each `bench run`.
 WORKLOADS = [
-    ("", "application", ["", "--set quorate.on_conflict=replay", "--isolation read-committed"]),
+    ("--writer-threads 1", "application",
+     ["", "--set quorate.on_conflict=replay", "--isolation read-committed"]),
     ("--writers 2 --writer-threads 2 --tls --cache-mb 32", "application", [""]),
-    ("--zone-rtt-ms 1", "services", ["", "", "--set quorate.on_conflict=wait"]),
+    ("--zone-rtt-ms 1 --writer-threads 3", "application",
+     ["--one-shot-classes hub_transfer,inspect"]),
+    ("--zone-rtt-ms 1 --writer-threads 3", "services", ["", "", "--set quorate.on_conflict=wait"]),
     ("", "freight", [""]),
 ]
 
