@@ -53,7 +53,7 @@ of CPU and 181 MB of temporary files. The likely cause is that the separators we
 | Together: prefetch 128 rows ahead, hold a placement's leaves, and do not read an inserted key's old leaf again. `bench load --mix application --scale 4`, caches of 8 MiB | 1,656,000 fetches, unfinished after 45 s | 64,000 fetches, 15 s |
 | Stream no spilled redo. Network bytes per page byte, six writers, `large-application`, at different scales | 9.9 | 6.4 to 7.2 |
 | Four spills in flight, for networks with long round trips | Not measured | |
-| Not adopted, because a test of bulk turns then exceeds its limit: a list of spilled pages per slot. Re-executions in 349 batches of twelve loaders with disjoint ranges, on six writers | 577 | 288 |
+| [Adopted later](large-run.md#loads): a list of spilled pages per slot. Re-executions in 349 batches of twelve loaders with disjoint ranges, on six writers | 577 | 288 |
 
 Each byte still goes to storage twice, with the vote and with the log entry.
 

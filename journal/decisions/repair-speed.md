@@ -1,6 +1,6 @@
 # Repair at the disk's speed
 
-Status: in use. The target of 400 MB/s per node has not been shown.
+Status: in use, but the pause now applies to each source apart ([large run](large-run.md#repair)). The target of 400 MB/s per node has not been shown.
 
 All nodes ran on three shared cores of a busy machine, over loopback, with 1 GB per node in the OS cache. `dd` with a final sync
 wrote 331 MB/s to the shared disk. The runs are of `benchmarks/outages.py`, and were not alternated.
