@@ -1,6 +1,6 @@
 # Loading and serving 200 GB, and what 2 TB needs
 
-Status: 200 GB is measured. 2 TB has not run: on these machines it would load, but not serve.
+Status: 200 GB is measured, and its restore failed. 2 TB has not run: on these machines it might load in 50 to 90 minutes, but would not serve.
 
 ## Questions
 
@@ -77,6 +77,16 @@ A backup beside an index build failed with a gap in its archive. The archiver al
 
 Pages were built twice, before and after they were stored. The stored file is now compared instead: 370 MB/s against 140 to 200, on another machine.
 Repeating the failed backup crashed, because it empties the earlier files and the S3 client refused an empty body.
+
+## Restore
+
+Six parts sent all 200 segments in 265 s, at the S3 gateway's 270 MB/s, and verified them in 75 s. Two bugs then stopped it. Neither is fixed or has a test.
+
+1. The command exited with `connection closed by peer`. `has_restored_role` reuses control connections that were idle for longer than `kControlIdleTimeout`,
+   and does not retry. A new `ControlClient` should fix that.
+2. During the verification, each node's files grew from 14 to 16 GB to 21 to 24 GB, and over 100 files appeared in `pages/damaged`. At least two disks of 24 GB filled up, so the
+   cluster never started, and `bench check` did not run on it. The cause is unconfirmed. `TableQuarantine::keep_unlisted_tables` links every table
+   that the manifest does not list when the store opens, which would include files of a compaction.
 
 ## Not done
 
