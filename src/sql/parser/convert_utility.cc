@@ -14,6 +14,7 @@ namespace quorate {
 namespace {
 
 // The values of LockStmt::mode grow with the strength of the lock.
+constexpr int kRowExclusiveLockMode = 3;
 constexpr int kShareUpdateExclusiveLockMode = 4;
 constexpr int kShareLockMode = 5;
 
@@ -220,8 +221,8 @@ Result<ast::UtilityStatement> convert_lock(const LockStmt& statement) {
   using Mode = ast::LockTables::Mode;
   ast::LockTables lock{.tables = TRY(convert_table_names(statement.relations)),
                        .is_conditional = statement.nowait};
-  if (statement.mode < kShareUpdateExclusiveLockMode)
-    return ast::UtilityStatement{ast::NoOperation{std::move(lock.tables), "LOCK TABLE"}};
+  if (statement.mode < kRowExclusiveLockMode) lock.mode = Mode::kRowShare;
+  if (statement.mode == kRowExclusiveLockMode) lock.mode = Mode::kRowExclusive;
   if (statement.mode == kShareUpdateExclusiveLockMode) lock.mode = Mode::kMaintenance;
   if (statement.mode == kShareLockMode) lock.mode = Mode::kShare;
   return ast::UtilityStatement{std::move(lock)};

@@ -105,8 +105,7 @@ struct CloseCursor {
   std::string name;
 };
 
-// A statement whose effect in PostgreSQL always holds here: VACUUM, ANALYZE, CHECKPOINT, and
-// LOCK TABLE in the modes that queries and writes take there.
+// A statement whose effect in PostgreSQL always holds here: VACUUM, ANALYZE and CHECKPOINT.
 struct NoOperation {
   // These must exist.
   std::vector<QualifiedName> tables;
@@ -138,7 +137,10 @@ struct Notify {
 
 struct LockTables {
   enum class Mode : std::uint8_t {
-    // SHARE UPDATE EXCLUSIVE, which permits concurrent writes.
+    // ACCESS SHARE and ROW SHARE. These first three modes permit concurrent writes.
+    kRowShare,
+    kRowExclusive,
+    // SHARE UPDATE EXCLUSIVE.
     kMaintenance,
     kShare,
     // SHARE ROW EXCLUSIVE and above.

@@ -1,16 +1,26 @@
 #include "sql/session/lock_tables.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
+#include <ranges>
 
 #include "sql/catalog/partitions.h"
+#include "sql/context/auxiliary_commit.h"
+#include "sql/ddl/table_lock.h"
 #include "sql/plan/privileges.h"
+#include "txn/conflict_error.h"
 
 namespace quorate {
 namespace {
 
 using Mode = ast::LockTables::Mode;
 
-Result<void> check_lock_privilege(const SessionContext& context, ObjectId table_id) {
+Result<void> check_lock_privilege(const SessionContext& context, ObjectId table_id, Mode mode) {
+  if ((mode == Mode::kRowShare && check_privilege(context, {table_id, Privilege::kSelect})) ||
+      (mode <= Mode::kRowExclusive && check_privilege(context, {table_id, Privilege::kInsert}))) {
+    return {};
+  }
   for (const Privilege privilege : {Privilege::kDelete, Privilege::kTruncate}) {
     if (check_privilege(context, {table_id, privilege})) return {};
   }
@@ -24,13 +34,14 @@ Result<std::vector<ObjectId>> resolve_table_ids(const ast::LockTables& statement
     const Relation relation = TRY(context.resolve_visible_relation(name.schema, name.name));
     if (get_relation_as<ViewSchema>(relation) != nullptr ||
         get_relation_as<VirtualTable>(relation) != nullptr) {
+      if (statement.mode < Mode::kMaintenance) continue;
       return make_error(ErrorCode::kFeatureNotSupported,
                         "LOCK TABLE on a view or system table is not supported in this mode");
     }
     const auto* table = get_relation_as<TableSchema>(relation);
     if (table == nullptr)
       return make_error(ErrorCode::kWrongObjectType, R"("{}" is not a table)", name.name);
-    TRY(check_lock_privilege(context, table->id));
+    TRY(check_lock_privilege(context, table->id, statement.mode));
     for (const TableSchema* member : list_table_hierarchy(*context.catalog, *table)) {
       if (member == table || !name.is_only) ids.push_back(member->id);
     }
@@ -40,7 +51,10 @@ Result<std::vector<ObjectId>> resolve_table_ids(const ast::LockTables& statement
 
 Result<void> acquire_named_locks(const ast::LockTables& statement, SessionContext& context,
                                  std::span<const ObjectId> table_ids) {
-  const LockMode mode = statement.mode == Mode::kShare ? LockMode::kShared : LockMode::kExclusive;
+  // ROW EXCLUSIVE must exclude SHARE, so only one of them can be shared.
+  const LockMode mode = statement.mode == Mode::kShare || statement.mode == Mode::kRowShare
+                            ? LockMode::kShared
+                            : LockMode::kExclusive;
   for (const ObjectId id : table_ids) {
     if (TRY(context.get_locks().acquire_advisory_lock({.kind = LockKind::kTable, .relation_id = id},
                                                       mode, LockScope::kTransaction,
@@ -76,10 +90,10 @@ Result<void> lock_tables(const ast::LockTables& statement, SessionContext& conte
     TRY(acquire_named_locks(statement, context, ids));
     locked_ids = std::move(ids);
     if (context.transaction_state.execution.has_new_lock) TRY(transactions.handle_new_lock());
-    TRY(statement.mode == Mode::kMaintenance ? transactions.acquire_snapshot()
+    TRY(statement.mode <= Mode::kMaintenance ? transactions.acquire_snapshot()
                                              : transactions.begin_table_lock());
   }
-  if (statement.mode == Mode::kMaintenance) return {};
+  if (statement.mode <= Mode::kMaintenance) return {};
   for (const ObjectId id : locked_ids) {
     const bool is_shared = statement.mode == Mode::kShare;
     TRY(read_all_rows(context, *context.catalog->find_object<TableSchema>(id),
@@ -90,15 +104,52 @@ Result<void> lock_tables(const ast::LockTables& statement, SessionContext& conte
   return {};
 }
 
+Result<void> fence_locked_tables(SessionContext& context) {
+  const ExecutionState& execution = context.transaction_state.execution;
+  std::map<ObjectId, TreeId> trees;
+  for (const ObjectId id : std::views::keys(execution.is_shared_by_locked_table)) {
+    if (const auto* table = execution.snapshot_catalog->find_object<TableSchema>(id))
+      trees.emplace(id, table->get_clustered_index().tree);
+  }
+  if (trees.empty()) return {};
+  TransactionRunner& runner = *context.independent_runner;
+  TRY(convert_unknown_outcome(runner.run_one_shot({}, [&](Transaction& transaction) {
+    for (const TreeId tree : std::views::values(trees)) {
+      transaction.mark_schema_change(tree);
+    }
+    return Result<void>();
+  })));
+  const std::unique_ptr<Transaction> later = TRY(runner.begin({.is_strong = true}));
+  const std::shared_ptr<const Catalog> catalog = TRY(context.shared.catalogs.get_catalog(*later));
+  context.transaction->limit_visible_writes(0);
+  const absl::Cleanup show_writes = [&] {
+    context.transaction->limit_visible_writes(std::nullopt);
+  };
+  for (const auto [id, tree] : trees) {
+    const auto* table = catalog->find_object<TableSchema>(id);
+    if (table == nullptr || table->get_clustered_index().tree != tree ||
+        TRY(has_changed_rows(*context.transaction, *later, tree))) {
+      return make_conflict_error("a concurrent write of a locked table");
+    }
+  }
+  return {};
+}
+
 Result<void> exclude_open_writes(SessionContext& context) {
-  for (const auto& [id, is_shared] :
-       context.transaction_state.execution.is_shared_by_locked_table) {
+  const auto& locked_tables = context.transaction_state.execution.is_shared_by_locked_table;
+  if (locked_tables.empty()) return {};
+  // Such holders lock no leaves, which would make them fail each other.
+  const bool is_shared_reader =
+      context.transaction->get_write_count() == 0 &&
+      std::ranges::all_of(std::views::values(locked_tables), std::identity());
+  if (is_shared_reader) TRY(fence_locked_tables(context));
+  for (const ObjectId id : std::views::keys(locked_tables)) {
     const TableSchema* const table = context.catalog->find_object<TableSchema>(id);
-    // No later write depends on a holder that has only read.
-    if (table == nullptr || (is_shared && context.transaction->get_write_count() == 0)) continue;
+    if (table == nullptr) continue;
     // A writer that has not applied the commit must lose its votes. A rollback to a savepoint may
     // have released the first read.
-    TRY(read_all_rows(context, *table, ReadMode::kExclusive));
+    if (!is_shared_reader) TRY(read_all_rows(context, *table, ReadMode::kExclusive));
+    // This also exempts the commit from each earlier fence (C1).
     context.transaction->mark_schema_change(table->get_clustered_index().tree);
   }
   return {};

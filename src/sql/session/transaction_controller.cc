@@ -531,6 +531,7 @@ Result<void> TransactionController::publish_rollback(bool is_ending) {
     return {};
   }
   Result<void> result = context_.runner->publish_rollback(*interactive_transaction_, is_ending);
+  if (result && is_ending) result = fence_locked_tables(context_);
   state_.has_lost = !result && result.error()->code == ErrorCode::kSerializationFailure;
   return state_.has_lost ? std::move(result) : Result<void>();
 }

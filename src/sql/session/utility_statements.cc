@@ -358,8 +358,14 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::Notify& stateme
 }
 
 Result<CommandTag> StatementExecutor::execute_utility(const ast::LockTables& statement,
-                                                      Portal& /*portal*/) {
-  if (is_standalone_ && !context_.transaction_state.has_other_statement) {
+                                                      Portal& portal) {
+  const bool is_only_statement = is_standalone_ && !context_.transaction_state.has_other_statement;
+  // Such a lock protects no write. pg_dump takes one on each table.
+  if (statement.mode < ast::LockTables::Mode::kMaintenance &&
+      (is_only_statement || context_.settings.is_read_only())) {
+    return execute_utility(ast::NoOperation{statement.tables, "LOCK TABLE"}, portal);
+  }
+  if (is_only_statement) {
     return make_error(ErrorCode::kNoActiveSqlTransaction,
                       "LOCK TABLE can only be used in transaction blocks");
   }

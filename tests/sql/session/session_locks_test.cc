@@ -252,6 +252,48 @@ TEST_F(SessionLocksTest, OnlyShareTableLocksAreCompatible) {
   EXPECT_EQ(session_.execute_query("LOCK jobs").back(), "ERROR 25P01");
 }
 
+TEST_F(SessionLocksTest, OpenWriteFailsAfterAHolderThatCommitsNoWrite) {
+  for (const char* isolation : {"REPEATABLE READ", "READ COMMITTED"}) {
+    const std::string begin = fmt::format("BEGIN ISOLATION LEVEL {}", isolation);
+    for (const std::vector<std::string>& holder : std::vector<std::vector<std::string>>{
+             {"LOCK jobs IN SHARE MODE; TABLE jobs"},
+             {begin, "LOCK jobs IN SHARE MODE", "TABLE jobs", "COMMIT"},
+             {begin, "LOCK jobs IN SHARE MODE", "TABLE jobs", "ROLLBACK"},
+             {begin, "LOCK jobs", "DELETE FROM jobs", "ROLLBACK"},
+             {begin, "LOCK jobs", "TRUNCATE jobs", "ROLLBACK"},
+             {begin, "CREATE TABLE added (id int); LOCK added, jobs", "ROLLBACK"}}) {
+      peer_.run_statements(begin + "; INSERT INTO jobs VALUES (9)");
+      for (const std::string& sql : holder) {
+        session_.run_statements(sql);
+      }
+      EXPECT_THAT(peer_.execute_query("COMMIT"), has_responses("ERROR 40001"))
+          << testing::PrintToString(holder);
+    }
+  }
+}
+
+TEST_F(SessionLocksTest, RollbackOfATableLockFailsAfterAConcurrentWrite) {
+  session_.run_statements("BEGIN; LOCK jobs; TABLE jobs");
+  peer_.run_statements("INSERT INTO jobs VALUES (9)");
+  EXPECT_THAT(session_.execute_query("ROLLBACK"), has_responses("ERROR 40001"));
+  session_.run_statements("LOCK jobs NOWAIT; TABLE jobs");
+}
+
+TEST_F(SessionLocksTest, WeakTableLocksExcludeTheModesThatConflictInPostgres) {
+  const auto try_lock = [&](std::string_view mode) {
+    return session_.execute_query(fmt::format("LOCK jobs IN {} MODE NOWAIT; SELECT", mode)).back();
+  };
+  for (const auto& [held_mode, other_mode] :
+       {std::pair("ROW EXCLUSIVE", "SHARE"), std::pair("SHARE", "ROW EXCLUSIVE"),
+        std::pair("ROW SHARE", "EXCLUSIVE"), std::pair("ACCESS SHARE", "ACCESS EXCLUSIVE")}) {
+    peer_.run_statements(fmt::format("BEGIN; LOCK jobs IN {} MODE", held_mode));
+    EXPECT_EQ(try_lock(other_mode), "ERROR 55P03") << held_mode;
+    peer_.run_statements("COMMIT");
+  }
+  peer_.run_statements("BEGIN READ ONLY; LOCK jobs IN ACCESS SHARE MODE");
+  EXPECT_EQ(try_lock("ACCESS EXCLUSIVE"), "SELECT 1");
+}
+
 TEST_F(SessionLocksTest, ConcurrentWriteFailsTheHolderOfATableLock) {
   for (const char* isolation : {"REPEATABLE READ", "READ COMMITTED"}) {
     for (const char* mode : {"SHARE", "EXCLUSIVE"}) {
