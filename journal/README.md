@@ -16,7 +16,8 @@ Each decision has its problem, the options with their numbers, and what failed. 
 | [What limits a cluster on a network](decisions/network-limits.md) | Findings on an earlier build |
 | [Cascading aborts](decisions/cascades.md) | Extended by emptied records |
 | [A lost vote should abort only true dependents](decisions/emptied-records.md) | In use |
-| [A committer without the writer's lock](decisions/committer.md) | First step built; the rest is a design |
+| [A committer without the writer's lock](decisions/committer.md) | In part. The lock's holder submits for other threads |
+| [The latency of interactive transactions](decisions/interactive-latency.md) | In use |
 | [Skipping logs in sync_logs](decisions/skipped-logs.md) | In use |
 | [One writer on many threads](decisions/writer-threads.md) | In use |
 | [Socket I/O and TLS off the event loop](decisions/io-threads.md) | In use |

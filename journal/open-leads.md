@@ -65,10 +65,15 @@ related bug. The confirmed open bugs are the [known issues](../docs/known-issues
 - `pg_dump` refuses a view with both `NATURAL JOIN` and a grouped primary key after a colliding `ADD COLUMN`.
 - A copied repository shares the original's archive hold, so a stopped archiver of one can get a reported gap.
 - A backup's pages pass through one machine. The refusal of an S3 server that ignores conditional writes has no test.
-- Beside any steady load, a repair runs at 30 to 50 MB/s, and writes 4 bytes per byte.
+- A repair writes 3 to 5 bytes per byte, so a disk of 305 MB/s copies 56 MB/s under load and 130 without.
+- With 240 storage nodes, a writer sends 7,200 frames a second when idle and 43,000 under load. Some bookings then took 18 s, for an unknown reason.
+- The busiest writer sends 21 KB per commit of `large-application`, also on cached data.
+- An index build uses one writer, and reads its table twice. `CREATE INDEX` and loads of random keys run at half of PostgreSQL's speed.
+- `cluster status` reports saturated nodes as down after 1.2 s. `bench run` does not start while one writer is unreachable.
 - Foreign key validation and `verify --tables` restart their table after a writer's death.
-- All writers share one list of spilled pages, which may serialize loaders. A list per slot halved their re-executions, but was not kept, because `BulkPlacementTest` then failed for 4 of 20 seeds instead of 2.
-- The busiest writer's loop takes 180 µs per application commit, and 40,000/s needs 90.
+- The busiest writer holds its lock 65% of the time at 7,000 commits/s, and 40,000/s needs 11,000. See [the committer](decisions/committer.md).
+- With the one default SQL thread of a small machine, sysbench reads run at a quarter of PostgreSQL's speed.
+- In two fault runs with waiting sessions, 14 and 31 transactions took over 6 s. The same seeds did not repeat it.
 - A step of a restore has a timeout of 5 minutes, so it needs about 1 to 3 MB/s. Two scan timeouts of 160 s can end a backup.
 - A dependency passes the check of a cold start if the shorter log has an unchosen entry of an earlier epoch at its index, or if
   only a late retired node holds the dependent entry.
@@ -85,8 +90,8 @@ related bug. The confirmed open bugs are the [known issues](../docs/known-issues
 
 ## Tests
 
-- `BulkPlacementTest.LoadersOnThreeWriters*` exceeds its counts of attempts with about 15% of its seeds. Every batch commits,
-  and its default seed passes. See [bulk loading](decisions/bulk-loading.md).
+- No test notices if `SyncPoints::request_point` shares the sync point of an earlier round.
+- The promise check lacks notifications and the change feed.
 - `--cache-lag-ms` delays reads by only about 5 ms, because a writer then follows the log replicas. Tests with it are weaker than they seem.
 - The page oracle unites the horizons of all writers, so under faults it can miss a needless `72000` of one of them.
 - The model lacks a repair beside a failed move. `restore --verify-only` does not read the catalog.

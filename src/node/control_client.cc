@@ -55,13 +55,15 @@ std::vector<Result<NodeReport>> ControlClient::call_nodes(const std::vector<Cont
 Result<NodeReport> ControlClient::call_node(const NodeConfig& node, std::string_view request,
                                             Duration timeout) {
   std::optional<FramedStream> stream = std::exchange(peers_[node.id].idle_stream, std::nullopt);
-  if (!stream) {
+  if (!stream || std::chrono::steady_clock::now() - peers_[node.id].last_reply_time >
+                     kControlIdleTimeout / 2) {
     const Credentials credentials = credentials_;
     stream = TRY(connect_to_node(loop_, credentials, node.id, node.name, node.address)).stream;
   }
   ControlReply reply =
       TRY(decode<ControlReply>(TRY(send_control_request(*stream, request, timeout))));
   peers_[node.id].idle_stream = std::move(stream);
+  peers_[node.id].last_reply_time = std::chrono::steady_clock::now();
   if (reply.error) return make_error(kRefusalCode, "{}", *reply.error);
   return std::move(reply.report);
 }

@@ -26,6 +26,7 @@ class ControlClient {
  private:
   struct Peer {
     std::optional<FramedStream> idle_stream;
+    std::chrono::steady_clock::time_point last_reply_time;
     std::size_t pending_count = 0;
   };
 

@@ -25,7 +25,6 @@ constexpr Duration kBackoffStep = std::chrono::milliseconds(1);
 constexpr Duration kMaxBackoff = std::chrono::milliseconds(500);
 constexpr Duration kConfirmationTimeout = std::chrono::seconds(5);
 constexpr Duration kRejectionLogInterval = std::chrono::seconds(10);
-constexpr Duration kControlIdleTimeout = std::chrono::minutes(1);
 constexpr std::size_t kMaxGreetingBytes = std::size_t{64} << 10U;
 
 }  // namespace

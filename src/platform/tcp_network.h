@@ -12,6 +12,9 @@
 
 namespace quorate {
 
+// A node closes a control connection that has been idle for this long.
+inline constexpr Duration kControlIdleTimeout = std::chrono::minutes(1);
+
 struct NodeAddress {
   NodeId id{};
   // For log messages.

@@ -14,7 +14,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-TEST(ControlClientTest, RecoversAfterEveryCallHasTimedOut) {
+TEST(ControlClientTest, RecoversAfterATimeoutAndAfterALongPause) {
   const PortRange ports;
   const NodeConfig node{.id = NodeId{1}, .address = ports.get_address(1)};
   std::latch is_listening(1);
@@ -40,6 +40,10 @@ TEST(ControlClientTest, RecoversAfterEveryCallHasTimedOut) {
     TRY(client.call_nodes({{.node = node}}, 30s).front());
     return {};
   })));
+
+  // The node closes the idle connection meanwhile.
+  client.sleep_for(kControlIdleTimeout + 2s);
+  EXPECT_TRUE(is_success(client.call_nodes({{.node = node}}, 30s).front()));
 }
 
 }  // namespace
