@@ -10,6 +10,7 @@
 #include "sql/ddl/table_lock.h"
 #include "sql/plan/privileges.h"
 #include "txn/conflict_error.h"
+#include "txn/internal_trees.h"
 
 namespace quorate {
 namespace {
@@ -117,6 +118,7 @@ Result<void> fence_locked_tables(SessionContext& context) {
     for (const TreeId tree : std::views::values(trees)) {
       transaction.mark_schema_change(tree);
     }
+    transaction.mark_schema_change(kTableLockFenceTree);
     return Result<void>();
   })));
   const std::unique_ptr<Transaction> later = TRY(runner.begin({.is_strong = true}));
@@ -149,7 +151,10 @@ Result<void> exclude_open_writes(SessionContext& context) {
     // A writer that has not applied the commit must lose its votes. A rollback to a savepoint may
     // have released the first read.
     if (!is_shared_reader) TRY(read_all_rows(context, *table, ReadMode::kExclusive));
-    // This also exempts the commit from each earlier fence (C1).
+    // The mark below exempts the commit from each earlier fence of the table (C1), so a write of
+    // the table depends on a tree that only fences mark.
+    if (!is_shared_reader && context.used_trees.has_written(*table))
+      TRY(context.transaction->contains(kTableLockFenceTree, "", ReadMode::kValidated));
     context.transaction->mark_schema_change(table->get_clustered_index().tree);
   }
   return {};

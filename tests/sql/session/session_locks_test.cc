@@ -272,6 +272,23 @@ TEST_F(SessionLocksTest, OpenWriteFailsAfterAHolderThatCommitsNoWrite) {
   }
 }
 
+TEST_F(SessionLocksTest, OwnTableLockDoesNotExemptAnOpenWriteFromAnotherHolder) {
+  const std::string begin = "BEGIN ISOLATION LEVEL READ COMMITTED;";
+  for (const auto& [before, after] :
+       {std::pair("LOCK jobs IN SHARE MODE;", ""), std::pair("", "LOCK jobs IN SHARE MODE;"),
+        std::pair("", "TABLE results; LOCK jobs; TABLE jobs;")}) {
+    for (const char* end : {"COMMIT", "ROLLBACK"}) {
+      peer_.run_statements(begin + before + "INSERT INTO jobs VALUES (9)");
+      session_.run_statements(begin + "LOCK jobs IN SHARE MODE; TABLE jobs");
+      session_.run_statements(end);
+      EXPECT_EQ(peer_.execute_query(fmt::format("{} COMMIT", after)).back(), "ERROR 40001")
+          << before << after << end;
+      peer_.execute_query("ROLLBACK");
+      peer_.run_statements("DELETE FROM jobs WHERE id = 9");
+    }
+  }
+}
+
 TEST_F(SessionLocksTest, RollbackOfATableLockFailsAfterAConcurrentWrite) {
   session_.run_statements("BEGIN; LOCK jobs; TABLE jobs");
   peer_.run_statements("INSERT INTO jobs VALUES (9)");
