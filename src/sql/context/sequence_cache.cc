@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/probe.h"
 #include "sql/catalog/system_trees.h"
 #include "sql/context/auxiliary_commit.h"
 #include "sql/context/replaced_counters.h"
@@ -15,7 +16,8 @@
 namespace quorate {
 namespace {
 
-constexpr std::int64_t kMaxRangeSize = 8192;
+constexpr std::int64_t kMaxRangeSize = SpareSequenceRanges::kRangeSize;
+constexpr std::int64_t kSpareValueCount = SpareSequenceRanges::kRangeCount * kMaxRangeSize;
 // A closed connection wastes its range, so a sequence must have room for this many ranges of the
 // size that get_shared_range_size returns.
 constexpr std::int64_t kMinSharedRangeCount = std::int64_t{1} << 23U;
@@ -24,13 +26,24 @@ constexpr Duration kRangeLifetime = std::chrono::seconds(5);
 // The transaction that has failed on an outdated value, and the next one, which may be its retry.
 constexpr int kUncachedTransactionCount = 2;
 
-// Returns the size of a range that the sequence can afford to lose with each connection.
-std::int64_t get_max_shared_range_size(const SequenceParameters& parameters) {
+// Returns the number of values that the sequence can afford to lose with each connection.
+absl::int128 count_dispensable_values(const SequenceParameters& parameters) {
   const absl::int128 increment = parameters.increment;
   const absl::int128 value_count = (absl::int128(parameters.maximum) - parameters.minimum) /
                                    (increment > 0 ? increment : -increment);
+  return value_count / kMinSharedRangeCount;
+}
+
+std::int64_t get_max_shared_range_size(const SequenceParameters& parameters) {
   return static_cast<std::int64_t>(
-      std::clamp<absl::int128>(value_count / kMinSharedRangeCount, 1, kMaxRangeSize));
+      std::clamp<absl::int128>(count_dispensable_values(parameters), 1, kMaxRangeSize));
+}
+
+// Returns whether spare ranges can start at first_value, and leave most of the sequence unused.
+bool has_room_for_spare_ranges(const SequenceParameters& parameters, std::int64_t first_value) {
+  SequenceParameters remainder = parameters;
+  (parameters.increment > 0 ? remainder.minimum : remainder.maximum) = first_value;
+  return !parameters.cache_size && count_dispensable_values(remainder) >= kSpareValueCount;
 }
 
 // Each new range starts on the last leaf of an index on the values, which all connections share.
@@ -107,9 +120,12 @@ Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequenc
     record_taken_value(state, *value, /*may_be_outdated=*/true);
   } else {
     if (range.parameters != parameters) range = {};
+    const bool needs_newest_value =
+        !parameters.cache_size && (caller == SequenceCaller::kExplicit ||
+                                   does_default_need_newest_value(sequence, parameters, state));
+    if (range.remaining_count == 0 && !needs_newest_value) take_spare_range(parameters, state);
     TRY(confirm_generation(range, newest.schema_version));
-    if (!parameters.cache_size && (caller == SequenceCaller::kExplicit ||
-                                   does_default_need_newest_value(sequence, parameters, state))) {
+    if (needs_newest_value) {
       state.ordered_call_time = context_.shared.loop.get_time();
       TRY(confirm_newest_range(range));
     }
@@ -520,6 +536,25 @@ bool SequenceCache::does_default_need_newest_value(const SequenceSchema& sequenc
           is_snapshot_counter(sequence, parameters));
 }
 
+// The range of the reserving session follows it, so it is outdated from the start.
+void SequenceCache::take_spare_range(const SequenceParameters& parameters, State& state) const {
+  const MonotonicTime now = context_.shared.loop.get_time();
+  const std::optional<SpareSequenceRanges::Start> start =
+      context_.shared.writer.spare_sequence_ranges.take_range(parameters, state.written_counter,
+                                                              now);
+  if (!start) return;
+  PROBE("sql.took_spare_sequence_range");
+  Range& range = state.range;
+  range = {.parameters = parameters,
+           .next_value = start->first_value,
+           .size = kMaxRangeSize,
+           .reservation_time = now,
+           .counter = {.generation = start->generation},
+           .schema_version = start->schema_version};
+  range.remaining_count = advance_counter(parameters, range.next_value, range.size, range.counter);
+  state.written_counter = range.counter;
+}
+
 // Discards range if a setval has followed its reservation.
 Result<void> SequenceCache::confirm_generation(Range& range, std::uint64_t schema_version) {
   if (range.remaining_count == 0 || range.schema_version >= schema_version) return {};
@@ -562,7 +597,11 @@ Result<SequenceCache::Range> SequenceCache::reserve_range(const SequenceSchema& 
   Range range{.reservation_time = context_.shared.loop.get_time(),
               .statement_number = statement_number_,
               .batch_number = batch_number_};
+  SpareSequenceRanges& spare_ranges = context_.shared.writer.spare_sequence_ranges;
   std::optional<SequenceCounter> first_counter;
+  // Set by the first collision.
+  std::optional<bool> reserves_spare_ranges;
+  std::optional<SpareSequenceRanges::Start> spare_start;
   const auto reserve_values = [&](Transaction& transaction) -> Result<void> {
     // RESTART and DROP erase the old counter, which would then read as a new one. So the definition
     // comes from the same snapshot as the counter.
@@ -574,7 +613,20 @@ Result<SequenceCache::Range> SequenceCache::reserve_range(const SequenceSchema& 
     range.counter = counter;
     range.next_value = TRY(get_next_value(range.parameters, counter, sequence.name));
     if (!first_counter) first_counter = counter;
-    range.size = choose_range_size(range, state, /*is_contended=*/counter != first_counter);
+    const bool is_contended = counter != first_counter;
+    range.size = choose_range_size(range, state, is_contended);
+    spare_start.reset();
+    if (is_contended && caller == SequenceCaller::kColumnDefault && range.size == kMaxRangeSize &&
+        has_room_for_spare_ranges(range.parameters, range.next_value)) {
+      if (!reserves_spare_ranges) {
+        reserves_spare_ranges =
+            spare_ranges.record_collision(range.parameters, context_.shared.loop.get_time());
+      }
+      if (*reserves_spare_ranges) {
+        spare_start = {range.next_value, counter.generation, range.schema_version};
+        range.next_value += kSpareValueCount * range.parameters.increment;
+      }
+    }
     range.remaining_count =
         advance_counter(range.parameters, range.next_value, range.size, range.counter);
     TRY(check_counter_advances(sequence, *newest.catalog, range.parameters, counter,
@@ -585,6 +637,7 @@ Result<SequenceCache::Range> SequenceCache::reserve_range(const SequenceSchema& 
     return write_counter(transaction, range.parameters, range.counter);
   };
   TRY(convert_unknown_outcome(context_.independent_runner->run_one_shot({}, reserve_values)));
+  if (spare_start) spare_ranges.add_ranges(range.parameters, *spare_start);
   return range;
 }
 

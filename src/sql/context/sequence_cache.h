@@ -111,7 +111,7 @@ class SequenceCache {
     Range range;
     // Absent after a setval.
     std::optional<TakenValue> taken;
-    // As this session last stored it.
+    // As this session last stored it, or at the end of the spare range that it has taken since.
     std::optional<SequenceCounter> written_counter;
     // When a call last needed the newest range.
     std::optional<MonotonicTime> ordered_call_time;
@@ -165,6 +165,8 @@ class SequenceCache {
   [[nodiscard]] bool does_default_need_newest_value(const SequenceSchema& sequence,
                                                     const SequenceParameters& parameters,
                                                     const State& state) const;
+  // Gives state one of the writer's SpareSequenceRanges, if one follows its earlier values.
+  void take_spare_range(const SequenceParameters& parameters, State& state) const;
   Result<void> confirm_generation(Range& range, std::uint64_t schema_version);
   Result<void> confirm_newest_range(Range& range);
   Result<Range> reserve_range(const SequenceSchema& sequence, const State& state,

@@ -8,6 +8,7 @@
 #include "sql/context/outcome_log.h"
 #include "sql/context/scan_registry.h"
 #include "sql/context/session_registry.h"
+#include "sql/context/spare_sequence_ranges.h"
 #include "sql/plan_cache/statement_statistics.h"
 #include "sql/spill/memory_pool.h"
 #include "txn/locks/lock_manager.h"
@@ -32,6 +33,7 @@ struct WriterState {
   SessionRegistry sessions;
   ScanRegistry scans;
   ExportedSnapshots exported_snapshots;
+  SpareSequenceRanges spare_sequence_ranges;
   // In the order of their creation. Changes only while no statement runs.
   std::vector<SharedState*> threads;
   StatementStatistics statement_statistics;

@@ -1,5 +1,6 @@
 #include <set>
 
+#include "sql/context/spare_sequence_ranges.h"
 #include "tests/sql/session/session_fixture.h"
 #include "tests/support/engine/test_volume.h"
 
@@ -66,6 +67,93 @@ TEST_F(SequenceCacheTest, FirstRangeOfAnIntegerSequenceHasOneValueDespiteContent
   run_before_commit([&] { generate_values(peer_, 1); });
   EXPECT_THAT(insert_orders(session_, 1), has_responses("2"));
   EXPECT_THAT(generate_values(peer_, 1), has_responses("3"));
+}
+
+class SpareRangeTest : public SequenceCacheTest {
+ protected:
+  static constexpr std::int64_t kRangeSize = SpareSequenceRanges::kRangeSize;
+
+  SpareRangeTest() { create_orders(); }
+
+  static std::int64_t insert_order(TestSession& session) {
+    return std::stoll(insert_orders(session, 1).front());
+  }
+
+  std::int64_t insert_in_new_session() {
+    TestSession session(database_);
+    return insert_order(session);
+  }
+
+  // Makes reservations of database_ collide until one takes spare ranges. Returns its own value.
+  std::int64_t collide_reservations() {
+    std::int64_t value = 0;
+    for (int count = 0; count < SpareSequenceRanges::kMinCollisionCount; ++count) {
+      TestSession session(database_);
+      session.run_statements("BEGIN");
+      run_before_commit([&] { peer_value_ = std::stoll(generate_values(peer_, 1).front()); });
+      value = insert_order(session);
+    }
+    return value;
+  }
+
+  // The last value before the spare ranges.
+  std::int64_t peer_value_ = 0;
+};
+
+TEST_F(SpareRangeTest, NewSessionsTakeEachRangeOnceWithoutAReservation) {
+  for (const int increment : {1, -3}) {
+    session_.run_statements(fmt::format(
+        "ALTER SEQUENCE ids INCREMENT {} MINVALUE -9223372036854775807 RESTART", increment));
+    const std::int64_t newest_value = collide_reservations();
+    const std::int64_t step = kRangeSize * increment;
+    std::int64_t expected_value = peer_value_ + increment;
+    for (int count = 0; count < SpareSequenceRanges::kRangeCount; ++count) {
+      ASSERT_EQ(insert_in_new_session(), std::exchange(expected_value, expected_value + step));
+    }
+    EXPECT_EQ(newest_value, expected_value);
+    EXPECT_EQ(insert_in_new_session(), newest_value + step);
+  }
+}
+
+TEST_F(SpareRangeTest, ExplicitCallGetsTheNewestValueAndLaterDefaultsAscend) {
+  const std::int64_t newest_value = collide_reservations();
+  EXPECT_EQ(insert_order(session_), peer_value_ + 1);
+  EXPECT_EQ(std::stoll(generate_values(session_, 1).front()), newest_value + kRangeSize);
+  EXPECT_EQ(std::stoll(insert_orders(session_, 3).back()), newest_value + kRangeSize + 3);
+  TestSession new_session(database_);
+  EXPECT_GT(std::stoll(generate_values(new_session, 1).front()), newest_value + kRangeSize + 3);
+}
+
+TEST_F(SpareRangeTest, PositionFromItsValueIsRefused) {
+  collide_reservations();
+  insert_order(session_);
+  EXPECT_THAT(session_.execute_query("SELECT setval('ids', currval('ids') + 3)"),
+              has_responses("ERROR 0A000"));
+}
+
+TEST_F(SpareRangeTest, ChangeOfTheSequenceOnAnotherWriterDiscardsThem) {
+  for (const auto& [statement, expected_value] :
+       {std::pair("SELECT setval('ids', 100)", 101), {"ALTER SEQUENCE ids RESTART WITH 7", 7}}) {
+    collide_reservations();
+    peer_.run_statements(statement);
+    EXPECT_EQ(insert_in_new_session(), expected_value) << statement;
+    loop_.advance(SpareSequenceRanges::kLifetime);
+  }
+  const std::int64_t newest_value = collide_reservations();
+  peer_.run_statements("ALTER SEQUENCE ids CACHE 1");
+  EXPECT_EQ(insert_in_new_session(), newest_value + kRangeSize);
+}
+
+TEST_F(SpareRangeTest, UnusedOnesExpire) {
+  const std::int64_t newest_value = collide_reservations();
+  loop_.advance(SpareSequenceRanges::kLifetime);
+  EXPECT_EQ(insert_in_new_session(), newest_value + kRangeSize);
+}
+
+TEST_F(SpareRangeTest, SequenceWithFewRemainingValuesHasNone) {
+  session_.run_statements("ALTER SEQUENCE ids RESTART WITH 9223372036000000000");
+  const std::int64_t newest_value = collide_reservations();
+  EXPECT_EQ(newest_value, peer_value_ + 1);
 }
 
 TEST_F(SequenceCacheTest, RarelyUsedSequenceIsConsecutiveAcrossSessions) {
