@@ -56,7 +56,7 @@ The virtual CPUs waited for the host for 3, 56 and 2 s without the changes, and 
 | The same: p50 and p99 ms | 103, 179; 126, 289; 110, 183 | 49, 221; 55, 225; 49, 209 |
 
 A cold start still commits only 3,000 to 6,600/s for two seconds, against a third of a second in the simulator. The first second of new connections
-on a used database is slow too, so CPU time is the likely cause; it was not profiled. With 30 clients each, the warehouse rows limit TPC-C, and its p99 rose by a fifth.
+on a used database is slow too, which [has another cause](new-connections.md). With 30 clients each, the warehouse rows limit TPC-C, and its p99 rose by a fifth.
 The saved statements can only help where CPU time is the limit, as with 32 warehouses. That was not measured.
 
 ## What was not kept
@@ -65,7 +65,7 @@ The saved statements can only help where CPU time is the limit, as with 32 wareh
 |---|---|
 | Wait for up to two or three missing versions | 3.5% `40001` against 3.3%: the waiters start together, and all but one lose |
 | Divide the leaves of a tree from one lost vote per 64 commits, not 16 | 0.084 aborted attempts per commit against 0.110, and a p99 of 17.4 against 18.1 ms, in the fourth second. Its cost in leaves over a long run was not measured |
-| A block of sequence values per writer | Not built. A connection that has reserved later values cannot use the block, and at a cold start that is every one |
+| A block of sequence values per writer | Rejected here, because a connection that has reserved later values cannot use the block. [Adopted later](new-connections.md): most have reserved nothing yet |
 
 ## The index on (status, time)
 
