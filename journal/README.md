@@ -49,6 +49,7 @@ Each decision has its problem, the options with their numbers, and what failed. 
 | [What a re-execution repeats](decisions/replay-state.md) | In use |
 | [Transaction ids](decisions/transaction-ids.md) | In use |
 | [Only column defaults use an outdated sequence range](decisions/explicit-nextval.md) | In use |
+| [The backlog of new connections and new databases](decisions/new-connections.md) | In use; a new database still starts with one |
 | [Loading one indexed table from many connections](decisions/bulk-loading.md) | In use |
 | [Freeing spilled pages](decisions/spilled-pages.md) | In use |
 | [Contention and the design's trade-offs](decisions/trade-offs.md) | Findings on an earlier build |

@@ -191,7 +191,7 @@ Result<bool> discard_batches(PageTransaction& transaction, Lsn lsn) {
     TRY(transaction.erase(kFeedBatchTree, key));
   }
   for (const TreeId tree : trees) {
-    TRY(record_dropped_tree(transaction, tree));
+    TRY(record_dropped_tree(transaction, kFeedDroppedTreeListTree, tree));
   }
   TRY(transaction.restructure(kFeedBatchTree, [&](PageSource& source) -> Result<void> {
     source.prefetch_pages(pages);

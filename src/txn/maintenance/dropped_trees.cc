@@ -8,24 +8,18 @@
 #include "txn/internal_trees.h"
 
 namespace quorate {
+namespace {
 
-Result<void> record_dropped_tree(Transaction& transaction, TreeId tree) {
-  DroppedTreeEntry entry{.tree = tree};
-  const auto last =
-      transaction.scan(kDroppedTreeListTree, {}, ScanDirection::kBackward, ReadMode::kSnapshot);
-  if (TRY(last->advance()))
-    entry.number = TRY(decode<DroppedTreeEntry>(last->get_value())).number + 1;
-  return transaction.put(kDroppedTreeListTree, make_dropped_tree_key(entry.number), encode(entry));
-}
-
-Result<bool> free_dropped_pages(PageTransaction& transaction, std::size_t max_page_count,
-                                TreeId* started_tree) {
-  const auto stored = TRY(transaction.get(kDroppedTreeProgressTree, "", ReadMode::kSnapshot));
+Result<bool> free_listed_pages(PageTransaction& transaction, TreeId list,
+                               std::size_t max_page_count, TreeId* started_tree) {
+  const std::string_view progress_key = list == kDroppedTreeListTree ? "" : "feed";
+  const auto stored =
+      TRY(transaction.get(kDroppedTreeProgressTree, progress_key, ReadMode::kSnapshot));
   DroppedTreeProgress progress =
       stored ? TRY(decode<DroppedTreeProgress>(*stored)) : DroppedTreeProgress();
   if (progress.next_page == PageId::kNone) {
-    const auto entry = TRY(transaction.get(
-        kDroppedTreeListTree, make_dropped_tree_key(progress.tree_count), ReadMode::kSnapshot));
+    const auto entry =
+        TRY(transaction.get(list, make_dropped_tree_key(progress.tree_count), ReadMode::kSnapshot));
     if (!entry) return false;
     progress = {.tree_count = progress.tree_count + 1,
                 .next_page = TRY(decode<DroppedTreeEntry>(*entry)).tree};
@@ -46,8 +40,26 @@ Result<bool> free_dropped_pages(PageTransaction& transaction, std::size_t max_pa
     }
     return {};
   }));
-  TRY(transaction.put(kDroppedTreeProgressTree, "", encode(progress)));
+  TRY(transaction.put(kDroppedTreeProgressTree, progress_key, encode(progress)));
   return true;
+}
+
+}  // namespace
+
+Result<void> record_dropped_tree(Transaction& transaction, TreeId list, TreeId tree) {
+  DroppedTreeEntry entry{.tree = tree};
+  const auto last = transaction.scan(list, {}, ScanDirection::kBackward, ReadMode::kSnapshot);
+  if (TRY(last->advance()))
+    entry.number = TRY(decode<DroppedTreeEntry>(last->get_value())).number + 1;
+  return transaction.put(list, make_dropped_tree_key(entry.number), encode(entry));
+}
+
+Result<bool> free_dropped_pages(PageTransaction& transaction, std::size_t max_page_count,
+                                TreeId* started_tree) {
+  for (const TreeId list : {kDroppedTreeListTree, kFeedDroppedTreeListTree}) {
+    if (TRY(free_listed_pages(transaction, list, max_page_count, started_tree))) return true;
+  }
+  return false;
 }
 
 }  // namespace quorate

@@ -364,7 +364,7 @@ Result<TreeId> PageTransaction::salvage_tree(TreeId tree) {
 
 Result<void> PageTransaction::drop_tree(TreeId tree) {
   mark_schema_change(tree);
-  return record_dropped_tree(*this, tree);
+  return record_dropped_tree(*this, kDroppedTreeListTree, tree);
 }
 
 SavepointId PageTransaction::create_savepoint() {

@@ -6,6 +6,7 @@
 #include "tests/simulation/workload/version_order.h"
 #include "txn/internal_records.h"
 #include "txn/internal_trees.h"
+#include "txn/maintenance/dropped_trees.h"
 
 namespace quorate::simulation {
 namespace {
@@ -35,7 +36,9 @@ class TreeHistory {
       record_links(entry.first);
     }
     for (const auto& entry : commits_) {
-      if (find_tree(entry.first) == kDroppedTreeListTree) record_drops(entry.first);
+      const TreeId tree = find_tree(entry.first);
+      if (tree == kDroppedTreeListTree || tree == kFeedDroppedTreeListTree)
+        record_drops(entry.first);
     }
   }
 
