@@ -68,15 +68,22 @@ Result<void> advance_slot(StatementContext& statement_context, Arguments argumen
   SessionContext& context = *TRY(begin_slot_function(statement_context));
   const Lsn lsn = std::min<Lsn>(arguments[1].get_integer(), TRY(flush_changes(context)));
   const std::string name = get_name(arguments[0]);
-  return use_slot_cursor(context, name, [&](SlotCursor& cursor) -> Result<void> {
+  TRY(use_slot_cursor(context, name, [&](SlotCursor& cursor) -> Result<void> {
     if (lsn < cursor.lsn) {
       return make_error(ErrorCode::kObjectNotInPrerequisiteState,
                         R"(cannot move replication slot "{}" back by {} bytes)", name,
                         cursor.lsn - lsn);
     }
     cursor.lsn = lsn;
-    return append_row({arguments[0], make_value(lsn)});
-  });
+    return {};
+  }));
+  // Without a write that could fail, success must mean that the position is stored.
+  if (const TransactionState& state = context.transaction_state;
+      state.status == TransactionStatus::kIdle && !state.has_other_statement &&
+      !state.execution.has_writing_statement) {
+    TRY(convert_unknown_outcome(close_slot_cursor(context, name, lsn)));
+  }
+  return append_row({arguments[0], make_value(lsn)});
 }
 
 struct ChangeQuery {

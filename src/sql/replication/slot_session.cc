@@ -145,10 +145,7 @@ Result<CreatedSlot> create_slot(SessionContext& context, ReplicationSlot slot) {
 }
 
 Result<void> drop_slot(SessionContext& context, const std::string& name, bool waits) {
-  if (context.slot_session) {
-    if (const auto entry = context.slot_session->cursors.extract(name))
-      static_cast<void>(entry.mapped().lease.release_slot(0));
-  }
+  static_cast<void>(close_slot_cursor(context, name, 0));
   for (;; sleep_fiber(kDropPollInterval)) {
     Result<void> result = context.independent_runner->run_one_shot(
         kStrong, [&](Transaction& transaction) -> Result<void> {
@@ -221,6 +218,13 @@ Result<void> use_slot_cursor(SessionContext& context, const std::string& name,
   }
   Result<void> release = convert_unknown_outcome(cursor.lease.release_slot(0));
   return result ? release : result;
+}
+
+Result<void> close_slot_cursor(SessionContext& context, const std::string& name,
+                               Lsn confirmed_lsn) {
+  if (!context.slot_session) return {};
+  const auto entry = context.slot_session->cursors.extract(name);
+  return entry ? entry.mapped().lease.release_slot(confirmed_lsn) : Result<void>();
 }
 
 void close_slot_cursors(SessionContext& context, bool stores_positions) {

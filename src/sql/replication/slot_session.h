@@ -80,6 +80,10 @@ class SlotSession {
 Result<void> use_slot_cursor(SessionContext& context, const std::string& name,
                              absl::FunctionRef<Result<void>(SlotCursor&)> function);
 
+// Releases the slot if the session has a cursor of it, and stores confirmed_lsn unless that is
+// older.
+Result<void> close_slot_cursor(SessionContext& context, const std::string& name, Lsn confirmed_lsn);
+
 // Releases the slots of all cursors. A position that cannot be stored gives a warning.
 void close_slot_cursors(SessionContext& context, bool stores_positions);
 
