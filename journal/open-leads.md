@@ -87,6 +87,8 @@ related bug. The confirmed open bugs are the [known issues](../docs/known-issues
 - The reservation of a lost lock guard's leaf has no test, because its only symptom is a stall.
 - `COPY` into a partitioned table does not prefetch the partitions' unique keys, and `ATTACH` scans even if a `CHECK` implies the bounds.
 - psql's `\dP+` needs `pg_size_pretty(numeric)`, and pgcli's list of functions needs arrays that start at 0.
+- A read-only `READ COMMITTED` transaction takes no lock for `LOCK TABLE` in a weak mode, so it does not exclude an `ACCESS EXCLUSIVE` holder.
+- An `ALTER PUBLICATION` that is followed at once by a `REFRESH` could start a copy before the check for a partition under two names.
 
 ## Tests
 
