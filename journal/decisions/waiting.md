@@ -38,6 +38,18 @@ Sessions that do not wait can still pass a holder. A log entry therefore marks t
 sessions remembers the last unmarked write of each page, and a changed read fails the commit only on such a page (Q4).
 Every marked attempt passes that record on among its pages. At first only splits and merges did, so an update of a primary key hid a new child from the deletion of its parent.
 
+A spilled leaf is written before its commit, which links it without a record. So the children that a load had spilled before the snapshot of their parent's deletion
+were ignored, and became orphans.
+
+| Option | Outcome |
+|---|---|
+| Test each page on the path to the leaf | Not built: a leaf can be reachable only through a sibling link, and a marked attempt can move its entries elsewhere |
+| Any unmarked write counts for every page | Not built: one default session on an unrelated table would bring `40001` back |
+| **The commit of a transaction that has spilled is never marked, and counts for every page** | The log shows it by its commit marker. Omitted redo may hide one, so it counts too |
+
+No other leaf becomes reachable without a record in the same attempt. Omitted redo keeps its records, splits and merges write both leaves, a recovery skips entries,
+and an index build changes the schema.
+
 ## What the seeds found
 
 Each was a needless `40001` in a run without faults.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "page/page_map.h"
+#include "writer/commit_marker.h"
 
 namespace quorate {
 namespace {
@@ -29,6 +30,10 @@ void OptimisticWrites::record_attempts(std::string_view attempts, std::uint64_t 
       for (const Record& record : attempt.records) {
         write_count = std::max(write_count, get_write_count(record.page));
       }
+    } else if (std::ranges::any_of(attempt.records, may_create_commit_marker)) {
+      // Its spilled leaves become reachable without a record, so any page may have changed.
+      record_skipped_entries(applied_count);
+      return;
     }
     for (const Record& record : attempt.records) {
       if (write_count > get_write_count(record.page)) record_write(record.page, write_count);
