@@ -1,6 +1,7 @@
 #include "tests/promises/constraint_load.h"
 
 #include <absl/algorithm/container.h>
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <array>
@@ -130,8 +131,16 @@ constexpr std::array<ExpectedOutcome, 10> kDependentStatements = {{
 }};
 
 bool is_constraint_error(const Error& error) {
-  return error->code == ErrorCode::kUniqueViolation || error->code == ErrorCode::kCheckViolation ||
+  return error->code == ErrorCode::kUniqueViolation ||
          error->code == ErrorCode::kForeignKeyViolation;
+}
+
+// A new partition is refused if the default partition has a row within its bounds. statement may
+// consist of several, so the message must name that cause too.
+bool is_partition_refused(const std::string& statement, const Error& error) {
+  return error->code == ErrorCode::kCheckViolation &&
+         absl::StrContains(statement, "PARTITION OF") &&
+         absl::StrContains(error->message, "is violated by some row");
 }
 
 bool is_caused_by_fault(const Error& error) {
@@ -238,7 +247,11 @@ class ConstraintClient {
     }
     Connection& connection = *TRY(switch_connection());
     for (const std::string& statement : statements) {
-      TRY(connection.execute(statement));
+      const Result<client::Rows> result = connection.execute(statement);
+      if (result) continue;
+      if (!is_partition_refused(statement, result.error())) return Failure(result.error());
+      ++counts_["refused with 23514"];
+      return {};
     }
     ++counts_["racing commits"];
     return {};
