@@ -8,10 +8,21 @@
 #include "writer/streamed_entry.h"
 
 namespace quorate::simulation {
+namespace {
+
+// An attempt with this many new pages may omit their redo.
+constexpr std::ptrdiff_t kMinLoadedPageCount = 40;
+
+}  // namespace
 
 void ProtocolObserver::observe(const Envelope& envelope) {
   if (const auto* append = envelope.get_if<AppendRequest>()) {
     record_append(envelope.sender, *append);
+  } else if (const auto* votes = envelope.get_if<VoteRequest>()) {
+    for_each_attempt(votes->attempts, [&](const AttemptRecords& attempt) {
+      if (attempt.priority == 0)
+        logs_.at(votes->slot).zero_priority_attempts.insert({votes->epoch, attempt.sequence});
+    });
   } else if (const auto* report = envelope.get_if<LogStatusReport>()) {
     record_chosen(report->status.slot, report->status.chosen);
     logs_.at(report->status.slot).reported_positions[envelope.sender] = report->status.chosen;
@@ -110,9 +121,20 @@ LogEntry ProtocolObserver::restore_omitted_redo(Slot slot, const LogEntry& entry
   });
   LogEntry restored{.header = entry.header};
   for_each_attempt(entry.attempts, [&](AttemptRecords& attempt) {
+    const AttemptId id{entry.header.position.epoch, attempt.sequence};
+    // A no-op is logged with has_row_turns, and a spill is not.
+    const bool is_spill =
+        logs_.at(slot).zero_priority_attempts.contains(id) && !attempt.has_row_turns();
+    const std::ptrdiff_t new_page_count =
+        std::ranges::count(attempt.records, PageVersion{0}, &Record::base_version);
     for (Record& record : attempt.records) {
-      if (record.redo == kOmittedRedo)
-        record.redo = redo_by_version.at({record.page, record.base_version});
+      if (record.redo != kOmittedRedo) continue;
+      CHECK(is_spill || (record.base_version == 0 && new_page_count >= kMinLoadedPageCount),
+            "entry {} of log {} omits the redo of page {} at base version {}, but attempt {} is "
+            "not a spill and has {} new pages",
+            entry.header.position.index, slot, fmt::underlying(record.page), record.base_version,
+            attempt.sequence, new_page_count);
+      record.redo = redo_by_version.at({record.page, record.base_version});
     }
     encode_to(restored.attempts, attempt);
   });

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "protocol/placement.h"
@@ -55,12 +56,16 @@ class ProtocolObserver {
     std::vector<const LogEntry*> chosen;
     // Each is either chosen or aborted, for ever.
     std::map<AttemptId, bool> is_attempt_chosen;
+    // Only spills and no-ops request votes with priority zero.
+    std::set<AttemptId> zero_priority_attempts;
     Epoch highest_epoch = 0;
     NodeArray<LogPosition> reported_positions;
   };
 
   void record_append(NodeId sender, const AppendRequest& request);
   void check_copy(Slot slot, const LogEntry& entry, bool may_omit_segments = false) const;
+  // Fails a CHECK if entry omits the redo of a record that is neither in a spill nor a new page of
+  // a bulk load.
   [[nodiscard]] LogEntry restore_omitted_redo(Slot slot, const LogEntry& entry) const;
   void record_chosen(Slot slot, LogPosition position);
   void add_chosen_entry(Slot slot, const LogEntry& entry);
