@@ -35,7 +35,7 @@ Result<void> create_hot_rows(SqlClient& client) {
 Result<void> increment_hot_rows(SqlClient& client, const SqlDataset& /*dataset*/) {
   Random& random = client.random;
   const char* const level = random.draw_bool(0.7) ? "READ COMMITTED" : "REPEATABLE READ";
-  TRY(client.query("SET quorate.on_conflict = error"));
+  TRY(client.set_conflict_policy("error"));
   std::size_t id = random.draw_index(2);
   for (std::size_t count = random.draw_size(1, kMaxAttemptCount); count > 0; --count) {
     Result<void> result = increment_counter(client, level, id);

@@ -55,8 +55,7 @@ Result<void> take_ticket(SqlClient& client, std::size_t key) {
 
 Result<void> begin_block(SqlClient& client) {
   Random& random = client.random;
-  TRY(client.query(
-      fmt::format("SET quorate.on_conflict = {}", random.draw_one_of({"error", "replay"}))));
+  TRY(client.set_conflict_policy(random.draw_one_of({"error", "replay"})));
   return run_statement(client,
                        random.draw_one_of({"BEGIN", "BEGIN ISOLATION LEVEL READ COMMITTED"}));
 }

@@ -47,35 +47,59 @@ Result<void> read_between_writes(SqlClient& client, const SqlDataset& dataset) {
 
 // --- Savepoints ---
 
-Result<void> roll_back_statement(SqlClient& client, const SqlDataset& dataset) {
-  const std::string checksum_query = "SELECT count(*), sum(id), sum(version), sum(code) FROM items";
+// Fails a CHECK if a rolled-back statement changes the items that satisfy condition. Requires a
+// transaction block.
+Result<void> check_rollback(SqlClient& client, std::string_view condition) {
+  const std::string checksum_query = fmt::format(
+      "SELECT count(*), sum(id), sum(version), sum(code) FROM items WHERE {}", condition);
   const char* const statement = client.random.draw_one_of(
       {"UPDATE items SET version = version + 1, code = -nextval('numbers'), changed_at = now()",
        "INSERT INTO items (id, version, code) SELECT -1 - id, 1, -nextval('numbers') FROM items",
        "DELETE FROM items WHERE id % 3 > 0", "DELETE FROM parents", "TRUNCATE children, notes",
        "CREATE INDEX ON items (version)", "CREATE INDEX ON children (parent_code, parent_id)",
        "ALTER TABLE items ADD CHECK (id >= 0)", "REINDEX TABLE parents"});
-  return client.run_transaction([&]() -> Result<void> {
+  const Transcript expected = TRY(client.query(checksum_query));
+  TRY(client.query("SAVEPOINT interrupted"));
+  TRY(client.query(
+      fmt::format("SET LOCAL statement_timeout = {}", client.random.draw_size(1, 200))));
+  // The transaction continues after any error.
+  const Result<Transcript> result = client.query(statement);
+  ++client.history.counters[fmt::format("rolled-back statement ended with {}",
+                                        result ? "00000" : get_sqlstate(result.error()->code))];
+  TRY(client.query("ROLLBACK TO interrupted"));
+  const Transcript actual = TRY(client.query(checksum_query));
+  CHECK(actual == expected, "client {}: the rollback of {} changes the checksum from {} to {}",
+        client.state.index, statement, expected.at(0), actual.at(0));
+  if (client.random.draw_bool()) TRY(client.query("RELEASE interrupted"));
+  return {};
+}
+
+Result<void> roll_back_statement(SqlClient& client, const SqlDataset& dataset) {
+  const auto body = [&]() -> Result<void> {
     TRY(run_write_program(client, dataset));
-    // After a locking clause, READ COMMITTED does not move past a change of what it has read,
-    // unless it waits for its rows.
+    // After a locking clause, READ COMMITTED does not move past a change of what it has read.
     TRY(client.query("SELECT FROM items WHERE id IS NULL FOR UPDATE"));
-    const Transcript expected = TRY(client.query(checksum_query));
-    TRY(client.query("SAVEPOINT interrupted"));
-    TRY(client.query(
-        fmt::format("SET LOCAL statement_timeout = {}", client.random.draw_size(1, 200))));
-    // The transaction continues after any error.
-    const Result<Transcript> result = client.query(statement);
-    ++client.history.counters[fmt::format("rolled-back statement ended with {}",
-                                          result ? "00000" : get_sqlstate(result.error()->code))];
-    TRY(client.query("ROLLBACK TO interrupted"));
-    const Transcript actual = TRY(client.query(checksum_query));
-    CHECK(actual == expected || (client.waits && client.is_read_committed),
-          "client {}: the rollback of {} changes the checksum from {} to {}", client.state.index,
-          statement, expected.at(0), actual.at(0));
-    if (client.random.draw_bool()) TRY(client.query("RELEASE interrupted"));
+    TRY(check_rollback(client, "true"));
     return run_write_program(client, dataset);
-  });
+  };
+  return client.run_transaction(body, BlockKind::kRepeatableAfterLock);
+}
+
+// Each statement of this block sees other clients' commits, so the checksum covers only the ids
+// that none of them has: that of an item which the block inserts and deletes, and negative ones.
+Result<void> roll_back_waiting_statement(SqlClient& client, const SqlDataset& dataset) {
+  constexpr std::size_t kFirstPrivateId = 1'000'000;
+  // The rolled-back DELETE matches it, because id % 3 is 1.
+  const std::size_t id = kFirstPrivateId + 3 * client.state.index;
+  const auto body = [&]() -> Result<void> {
+    TRY(run_write_program(client, dataset));
+    TRY(client.write(fmt::format(
+        "INSERT INTO items (id, version, code) VALUES ({}, 0, -nextval('numbers'))", id)));
+    TRY(check_rollback(client, fmt::format("id < 0 OR id >= {}", kFirstPrivateId)));
+    TRY(client.write(fmt::format("DELETE FROM items WHERE id = {}", id)));
+    return run_write_program(client, dataset);
+  };
+  return client.run_transaction(body, BlockKind::kWaitingReadCommitted);
 }
 
 // --- SKIP LOCKED ---
@@ -149,6 +173,8 @@ std::vector<SqlProgram> list_mixed_programs() {
       {"combine_writes", combine_writes, 3, kConstraintErrors},
       {"read_between_writes", read_between_writes, 3, kConstraintErrors},
       {"roll_back_statement", roll_back_statement, 3, "23502 23503 23505 23514 57014"},
+      {"roll_back_waiting_statement", roll_back_waiting_statement, 1,
+       "23502 23503 23505 23514 57014"},
       // A connection ends if its writer loses the epoch of its row locks.
       {"claim_item", claim_item, 4, "23502 23503 23505 23514 57P01"},
       {"change_and_restore_item", change_and_restore_item, 4, kConstraintErrors},

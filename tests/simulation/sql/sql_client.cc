@@ -8,12 +8,12 @@ namespace quorate::simulation {
 
 using enum SqlTransactionRecord::Outcome;
 
-Result<void> SqlClient::run_transaction(absl::FunctionRef<Result<void>()> body) {
+Result<void> SqlClient::run_transaction(absl::FunctionRef<Result<void>()> body, BlockKind kind) {
   if (std::exchange(is_in_block_, true)) return body();
   history.transactions.push_back({.id = history.transactions.size(), .client_index = state.index});
   transaction_ = &history.transactions.back();
   is_interactive_ = random.draw_bool(0.4);
-  Result<void> result = run_block(body);
+  Result<void> result = run_block(body, kind);
   is_in_block_ = false;
   if (result) return result;
   if (result.error()->code != ErrorCode::kOutcomeUnknown) transaction_->outcome = kNotCommitted;
@@ -21,11 +21,20 @@ Result<void> SqlClient::run_transaction(absl::FunctionRef<Result<void>()> body) 
   return result;
 }
 
-Result<void> SqlClient::run_block(absl::FunctionRef<Result<void>()> body) {
-  waits = random.draw_bool(wait_probability);
-  TRY(query(fmt::format("SET quorate.on_conflict = {}",
-                        waits ? "wait" : random.draw_one_of({"error", "replay"}))));
+Result<void> SqlClient::set_conflict_policy(std::string_view policy) {
+  TRY(query(fmt::format("SET quorate.on_conflict = {}", policy)));
+  waits = policy == "wait";
+  return {};
+}
+
+Result<void> SqlClient::run_block(absl::FunctionRef<Result<void>()> body, BlockKind kind) {
+  TRY(set_conflict_policy(kind == BlockKind::kWaitingReadCommitted ||
+                                  random.draw_bool(wait_probability)
+                              ? "wait"
+                              : random.draw_one_of({"error", "replay"})));
   is_read_committed = random.draw_bool(read_committed_probability) || (waits && random.draw_bool());
+  if (waits && kind != BlockKind::kAny)
+    is_read_committed = kind == BlockKind::kWaitingReadCommitted;
   TRY(write(is_read_committed
                 ? "BEGIN ISOLATION LEVEL READ COMMITTED"
                 : random.draw_one_of({waits ? "BEGIN ISOLATION LEVEL REPEATABLE READ" : "BEGIN",

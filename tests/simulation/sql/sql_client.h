@@ -17,6 +17,14 @@ struct SqlClientState {
   std::size_t schema_change_count = 0;
 };
 
+// Restricts the isolation level and quorate.on_conflict that a block draws.
+enum class BlockKind : std::uint8_t {
+  kAny,
+  // Any but kWaitingReadCommitted. After a locking clause, its queries have repeatable results.
+  kRepeatableAfterLock,
+  kWaitingReadCommitted,
+};
+
 // One connection, which records its transactions in the history. A failure is the server's error.
 class SqlClient {
  public:
@@ -26,7 +34,8 @@ class SqlClient {
 
   // Runs body in a transaction block at a random isolation level, with a receipt. The block is
   // one-shot, interactive or replayable, and usually ends in COMMIT. A nested call only runs body.
-  Result<void> run_transaction(absl::FunctionRef<Result<void>()> body);
+  Result<void> run_transaction(absl::FunctionRef<Result<void>()> body,
+                               BlockKind kind = BlockKind::kAny);
   [[nodiscard]] bool has_committed() const {
     return transaction_->outcome == SqlTransactionRecord::Outcome::kCommitted;
   }
@@ -36,6 +45,9 @@ class SqlClient {
 
   // Returns the rows of sql.
   Result<Transcript> query(std::string sql);
+
+  // Sets quorate.on_conflict for the session, and updates waits.
+  Result<void> set_conflict_policy(std::string_view policy);
 
   [[nodiscard]] Session& get_session() const { return session_.get_session(); }
 
@@ -49,11 +61,12 @@ class SqlClient {
   double read_committed_probability = 0.2;
   // Of the current block.
   bool is_read_committed = false;
+  // Whether the session has quorate.on_conflict = wait.
   bool waits = false;
   std::int64_t last_sequence_value = 0;
 
  private:
-  Result<void> run_block(absl::FunctionRef<Result<void>()> body);
+  Result<void> run_block(absl::FunctionRef<Result<void>()> body, BlockKind kind);
   Result<void> flush_writes();
   // Sends statements together, by the simple or the extended protocol.
   Result<Transcript> send_statements(const std::vector<std::string>& statements);

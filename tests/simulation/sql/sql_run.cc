@@ -127,7 +127,6 @@ class SqlRun {
     std::string general_errors =
         profile_ == FaultProfile::kNone ? "40001" : "40001 57P03 08007 72000";
     if (profile_ == FaultProfile::kNone && workload_.wait_probability == 1) general_errors.clear();
-    if (!workload_.is_read_committed) general_errors += " 40P01";
     if (random.draw_bool(0.1)) {
       TRY(client.query(fmt::format("SET statement_timeout = {}", random.draw_size(1, 300))));
       general_errors += " 57014";
@@ -138,7 +137,9 @@ class SqlRun {
       const SqlProgram& program = workload_.programs[random.draw_weighted_index(program_weights_)];
       const Result<void> result = program.run(client, dataset_);
       const std::string sqlstate = result ? "00000" : get_sqlstate(result.error()->code);
-      CHECK(result || absl::StrContains(general_errors, sqlstate) ||
+      const bool may_deadlock = client.waits && !workload_.is_read_committed;
+      CHECK(result || (may_deadlock && sqlstate == "40P01") ||
+                absl::StrContains(general_errors, sqlstate) ||
                 program.expected_errors.find(sqlstate) != std::string_view::npos,
             "client {}: {} failed with {}: {}", client.state.index, program.name, sqlstate,
             result.error()->message);
