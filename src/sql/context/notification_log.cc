@@ -138,7 +138,16 @@ Result<std::vector<NotificationBatch>> read_batches(
     }));
   }
   positions = std::move(new_positions);
-  std::ranges::stable_sort(batches, {}, &NotificationBatch::timestamp);
+  // Batches with equal timestamps keep their order.
+  std::multimap<std::int64_t, NotificationBatch> batches_by_time;
+  for (NotificationBatch& batch : batches) {
+    const std::int64_t timestamp = batch.timestamp;
+    batches_by_time.emplace(timestamp, std::move(batch));
+  }
+  batches.clear();
+  for (auto& [timestamp, batch] : batches_by_time) {
+    batches.push_back(std::move(batch));
+  }
   return batches;
 }
 
