@@ -93,6 +93,7 @@ related bug. The confirmed open bugs are the [known issues](../docs/known-issues
 ## Tests
 
 - About 1.5% of the seeds of `quorate_simulator --waits` fail with a needless `40001`, some because small transactions spill there. One had an unexpected `40P01`.
+- With its earlier workload of 40 batches, `BulkPlacementTest.LoadersOnThreeWriters*` fails 11 of 100 seeds with one burst of claim releases. Its present limit probably absorbs one.
 - No test notices if `SyncPoints::request_point` shares the sync point of an earlier round.
 - The promise check lacks notifications and the change feed.
 - `--cache-lag-ms` delays reads by only about 5 ms, because a writer then follows the log replicas. Tests with it are weaker than they seem.
