@@ -363,7 +363,9 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::LockTables& sta
   // Such a lock protects no write. pg_dump takes one on each table.
   if (statement.mode < ast::LockTables::Mode::kMaintenance &&
       (is_only_statement || context_.settings.is_read_only())) {
-    return execute_utility(ast::NoOperation{statement.tables, "LOCK TABLE"}, portal);
+    // The tag of that result points into the temporary statement.
+    TRY(execute_utility(ast::NoOperation{statement.tables, "LOCK TABLE"}, portal));
+    return CommandTag{"LOCK TABLE"};
   }
   if (is_only_statement) {
     return make_error(ErrorCode::kNoActiveSqlTransaction,
