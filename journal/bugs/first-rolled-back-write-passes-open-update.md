@@ -59,6 +59,14 @@ The same check covers a smaller window that had no test: a commit between the sn
 A client that acts before its transaction has ended, disconnects, or rolls back without a quorum still gets no error. The barrier would close that too,
 but was not built: every commit with an outdated plain read would wait for a commit of every writer, and would fail while one is unreachable.
 
+## Considered without code
+
+| Option | Objection |
+|---|---|
+| Fail every first rollback that has no quorum | The guarantee would then hold for each transaction that ends. But during an outage, `ROLLBACK` would fail in plain use, for all applications, and replace the error that caused it |
+| The same, only if the writer knows an outdated read record | A partitioned writer does not learn of the record, so the case would remain |
+| Send a claim with the `sync_logs` round of each write | Claims expire, so they cannot carry a safety rule |
+
 ## Tests
 
 `StatementSnapshotTest.FirstRollback*`, and for what remains `tests/known_issues/first_rolled_back_write_passes_open_update.py`.
