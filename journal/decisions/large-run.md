@@ -22,6 +22,16 @@ up to four cores from a machine of eight.
 | B | 12, then 6 | 30 of 3 cores | Two restarts during the load brought the next changes. The restore had all of them |
 | C | 16, then 6 | 240 of 1 core | Without, and then with, the omission of loaded pages |
 
+### The second run
+
+2 TB does not fit the budget, and 500 GB on 60 storage nodes does. Its questions:
+
+1. How long does 500 GB take to load? What rate and p99 do six writers hold on it for ten minutes, and through the loss of a writer and of a zone?
+   How long does a repair take, and is every acknowledged commit stored afterwards?
+2. Does every acknowledged commit survive a power loss of all nodes under load, with real disks that drop unsynced writes?
+3. What share of linear do 6 and 16 writers reach on regional traffic, now that a batch is one frame per peer?
+4. Does a restore of this size complete, and pass the check?
+
 ## Loads
 
 Rates are MB of `COPY` input per second and writer. A shipment batch has 5 MB.
