@@ -26,6 +26,11 @@ The first version repeated a connection after `57P03`, but a writer without a qu
 connection is now repeated for 10 s, so a wrong port takes that long to fail. Under random pauses of 1.5 to 3 s, two of 13 runs
 of `RepositoryTest` cases failed, both when the test's own connection was refused. No repository command failed.
 
+The second version repeated only a refused connection, and `sql_commands_fail_on_short_stall.py` failed in a CI run.
+A writer that loses its quorum resets the connections in the backlog of its port, and answers those that it has
+accepted with `57P03`, which libpq reports only in a verbose message. Both are now repeated too. With 12 runs at a
+time on 8 cores, the script had failed in 19 of 124 runs, nearly always on `57P03` between two steps of `bench load`.
+
 ## Cost
 
 Two more round trips for each MiB, and the client repeats a conflicting `COPY` instead of the server. In single runs on a
@@ -34,4 +39,5 @@ with foreign keys, which it now checks in a transaction block, took 11.1 s again
 
 ## Test
 
-`restore_repeats_steps_exactly_once.py` and `sql_commands_fail_on_short_stall.py` in `tests/regressions`.
+`restore_repeats_steps_exactly_once.py` and `sql_commands_fail_on_short_stall.py` in `tests/regressions`, and
+`ConnectionRetryTest`.

@@ -67,6 +67,8 @@ Result<Connection> Connection::open(const std::string& dsn, Clock::duration time
 Result<void> Connection::complete_handshake() {
   TRY(require_success(PQstatus(handle_.get()) != CONNECTION_BAD));
   PQsetNoticeProcessor(handle_.get(), [](void* /*context*/, const char* /*message*/) {}, nullptr);
+  // libpq reports the SQLSTATE of a failed handshake only in a verbose message.
+  PQsetErrorVerbosity(handle_.get(), PQERRORS_VERBOSE);
   for (auto status = PGRES_POLLING_WRITING; status != PGRES_POLLING_OK;) {
     TRY(require_success(status != PGRES_POLLING_FAILED));
     // Each step can replace the socket, to try another address.

@@ -1,6 +1,9 @@
 #include "cli/client/retry.h"
 
+#include <absl/strings/match.h>
+
 #include <algorithm>
+#include <array>
 #include <optional>
 #include <system_error>
 #include <thread>
@@ -11,7 +14,6 @@ namespace quorate::client {
 namespace {
 
 constexpr auto kRetryTimeout = std::chrono::minutes(5);
-constexpr auto kConnectRetryTimeout = std::chrono::seconds(10);
 constexpr auto kMaxRetryDelay = std::chrono::milliseconds(100);
 
 template <typename Function>
@@ -30,6 +32,18 @@ auto retry_until_timeout(Clock::duration timeout, const Function& attempt) -> de
     }
     TRY(check_for_interrupt());
   }
+}
+
+// Returns whether a handshake has failed as it does on a writer without a quorum. That writer closes
+// its port, which resets the connections that it has not accepted, and answers the others with
+// 57P03. libpq reports the cause only in message.
+bool is_outage_message(const std::string& message) {
+  const std::array<std::string, 4> causes = {
+      std::make_error_code(std::errc::connection_refused).message(),
+      std::make_error_code(std::errc::connection_reset).message(),
+      "server closed the connection unexpectedly", get_sqlstate(ErrorCode::kUnavailable) + ": "};
+  return std::ranges::any_of(
+      causes, [&](const std::string& cause) { return absl::StrContains(message, cause); });
 }
 
 // Succeeds if the transaction has committed, and fails with kUnavailable if it has aborted.
@@ -61,11 +75,9 @@ Result<Rows> execute_with_retries(Connection& connection, const std::string& sql
 
 Result<Connection> retry_refused_connection(
     absl::FunctionRef<Result<Connection>()> open_connection) {
-  // libpq reports errno only in its message.
-  const std::string refusal = std::make_error_code(std::errc::connection_refused).message();
   return retry_until_timeout(kConnectRetryTimeout, [&] {
     Result<Connection> connection = open_connection();
-    if (!connection && connection.error()->message.find(refusal) != std::string::npos) {
+    if (!connection && is_outage_message(connection.error()->message)) {
       connection.error()->code = ErrorCode::kUnavailable;
     }
     return connection;

@@ -8,6 +8,9 @@
 
 namespace quorate::client {
 
+// How long a command waits for a writer that accepts a connection.
+inline constexpr auto kConnectRetryTimeout = std::chrono::seconds(10);
+
 using Attempt = absl::FunctionRef<Result<void>()>;
 
 // Repeats attempt while it fails with 40001 or 57P03, after which nothing has committed. Returns
@@ -17,7 +20,8 @@ Result<void> retry_transient_errors(Attempt attempt);
 // The same for a query outside a transaction block.
 Result<Rows> execute_with_retries(Connection& connection, const std::string& sql);
 
-// A writer closes its port while it has no quorum. These repeat a refused connection for 10 s.
+// A writer accepts no connection while it has no quorum. These repeat a connection that is refused,
+// reset or answered with 57P03, until kConnectRetryTimeout after the first such failure.
 Result<Connection> retry_refused_connection(
     absl::FunctionRef<Result<Connection>()> open_connection);
 Result<Connection> open_with_retries(const std::string& dsn, Clock::duration timeout);

@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "cli/client/retry.h"
 #include "cli/cluster/cluster_directory.h"
 #include "cli/cluster/restart_wait.h"
 #include "node/cluster_file.h"
@@ -222,9 +223,8 @@ Result<std::vector<std::string>> get_running_writer_dsns(const ClusterStatus& st
 
 Result<std::vector<std::string>> wait_for_writer_dsns(
     const std::function<Result<ClusterStatus>()>& get_status) {
-  constexpr auto kTimeout = std::chrono::seconds(5);
   constexpr auto kPollInterval = std::chrono::milliseconds(100);
-  const auto deadline = std::chrono::steady_clock::now() + kTimeout;
+  const auto deadline = std::chrono::steady_clock::now() + client::kConnectRetryTimeout;
   while (true) {
     Result<std::vector<std::string>> dsns = get_running_writer_dsns(TRY(get_status()));
     if (dsns || std::chrono::steady_clock::now() >= deadline) return dsns;

@@ -63,7 +63,7 @@ Result<Membership> get_membership(const ClusterStatus& status);
 // Returns the connection strings of the writers that are up, and fails if there is none.
 Result<std::vector<std::string>> get_running_writer_dsns(const ClusterStatus& status);
 
-// The same, but repeats get_status for up to 5 s while no writer is up.
+// The same, but repeats get_status for up to 10 s while no writer is up.
 Result<std::vector<std::string>> wait_for_writer_dsns(
     const std::function<Result<ClusterStatus>()>& get_status);
 
