@@ -34,9 +34,9 @@ auto retry_until_timeout(Clock::duration timeout, const Function& attempt) -> de
   }
 }
 
-// Returns whether a handshake has failed as it does on a writer without a quorum. That writer closes
-// its port, which resets the connections that it has not accepted, and answers the others with
-// 57P03. libpq reports the cause only in message.
+// Returns whether a handshake has failed as it does on a writer without a quorum. That writer
+// closes its port, which resets the connections that it has not accepted, and answers the others
+// with 57P03. libpq reports the cause only in message.
 bool is_outage_message(const std::string& message) {
   const std::array<std::string, 4> causes = {
       std::make_error_code(std::errc::connection_refused).message(),
