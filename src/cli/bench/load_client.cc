@@ -84,10 +84,11 @@ LoadClient::LoadClient(RunContext& context, const PlannedClient& client, FiberWa
 }
 
 Result<void> LoadClient::open_connections() {
-  TRY(connect_to_any_writer());
+  connection_ = TRY(connect_to_any_writer(writer_index_));
   const RunOptions& options = context_.plan.options;
   if (options.opens_standby_connections) {
-    standby_connection_ = TRY(connect_to_writer(get_next_writer_index()));
+    standby_writer_index_ = get_next_writer_index(writer_index_);
+    standby_connection_ = TRY(connect_to_any_writer(standby_writer_index_));
   }
   if (options.retry_policy == RetryPolicy::kBackoff) {
     spare_connection_ = TRY(connect_to_writer(writer_index_));
@@ -96,14 +97,12 @@ Result<void> LoadClient::open_connections() {
   return {};
 }
 
-Result<void> LoadClient::connect_to_any_writer() {
+Result<client::Connection> LoadClient::connect_to_any_writer(std::size_t& writer_index) {
   for (std::size_t try_count = 1;; ++try_count) {
-    Result<client::Connection> connection = connect_to_writer(writer_index_);
-    if (connection) {
-      connection_ = std::move(*connection);
-      return {};
-    }
-    switch_writer();
+    Result<client::Connection> connection = connect_to_writer(writer_index);
+    if (connection) return connection;
+    waiter_.forget_socket();
+    writer_index = get_next_writer_index(writer_index);
     if (try_count == context_.plan.dsns.size()) return Failure(connection.error());
   }
 }
@@ -129,10 +128,11 @@ Result<client::Connection> LoadClient::connect_to_writer(std::size_t writer_inde
 }
 
 void LoadClient::switch_writer() {
+  writer_index_ =
+      standby_connection_ ? standby_writer_index_ : get_next_writer_index(writer_index_);
   connection_ = std::exchange(standby_connection_, std::nullopt);
   spare_connection_.reset();
   waiter_.forget_socket();
-  writer_index_ = get_next_writer_index();
 }
 
 void LoadClient::back_off(int conflict_count) {
@@ -167,7 +167,7 @@ Outcome LoadClient::retry_until_decided(const PlannedClass& transaction,
   bool is_in_doubt = false;
   const auto run_attempt = [&]() -> Result<Completion> {
     is_commit_sent_ = false;
-    if (!connection_) TRY(connect_to_any_writer());
+    if (!connection_) connection_ = TRY(connect_to_any_writer(writer_index_));
     connection_->set_timeout(
         transaction.name == kBulkUpdateClass ? kLongTimeout : milliseconds(options.timeout_ms));
     return is_interactive ? execute_interactive(transaction, variables)

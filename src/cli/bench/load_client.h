@@ -34,11 +34,11 @@ class LoadClient {
   void run_transaction(std::size_t class_index, Clock::time_point scheduled_time);
 
  private:
-  // Connects to the first writer that accepts, starting with this client's.
-  Result<void> connect_to_any_writer();
+  // Advances writer_index to the first writer that accepts a connection, and tries each once.
+  Result<client::Connection> connect_to_any_writer(std::size_t& writer_index);
   Result<client::Connection> connect_to_writer(std::size_t writer_index);
-  [[nodiscard]] std::size_t get_next_writer_index() const {
-    return (writer_index_ + 1) % context_.plan.dsns.size();
+  [[nodiscard]] std::size_t get_next_writer_index(std::size_t writer_index) const {
+    return (writer_index + 1) % context_.plan.dsns.size();
   }
   void switch_writer();
   void back_off(int conflict_count);
@@ -63,10 +63,11 @@ class LoadClient {
   std::size_t writer_index_;
   client::StatementNaming statement_naming_ = client::StatementNaming::kUnnamed;
   std::optional<client::Connection> connection_;
-  // To the next writer. libpq 15 computes for milliseconds per connection, under a process-wide
-  // lock, so without it a failover measures the client (journal/decisions/failover.md). Off by
-  // default, because it doubles the connection count.
+  // To the next reachable writer. libpq 15 computes for milliseconds per connection, under a
+  // process-wide lock, so without it a failover measures the client
+  // (journal/decisions/failover.md). Off by default, because it doubles the connection count.
   std::optional<client::Connection> standby_connection_;
+  std::size_t standby_writer_index_ = 0;
   // To the same writer. With RetryPolicy::kBackoff, each retry swaps it with connection_.
   std::optional<client::Connection> spare_connection_;
   // Whether the current attempt has sent everything that a commit needs.

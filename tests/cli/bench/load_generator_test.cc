@@ -80,6 +80,19 @@ TEST_F(LoadGeneratorTest, CountsStayExactAcrossLostConnections) {
   EXPECT_THAT(find_violations(), IsEmpty());
 }
 
+TEST_F(LoadGeneratorTest, StandbyConnectionsSkipAnUnreachableWriter) {
+  load_features({});
+  // No socket file can exist under /dev/null.
+  dsns_.insert(dsns_.end(), {"host=/dev/null", server_.get_connection_string()});
+
+  const RunStatistics statistics =
+      run_clients({.client_count = 6, .seconds = 1, .opens_standby_connections = true});
+
+  EXPECT_TRUE(is_success(check_run_statistics(statistics)));
+  dsns_.resize(1);
+  EXPECT_THAT(find_violations(), IsEmpty());
+}
+
 TEST_F(LoadGeneratorTest, OpenLoopReportsUnsentTransactions) {
   load_features({});
   const RunStatistics statistics = run_clients({.client_count = 1, .seconds = 1, .rate = 1e6});
