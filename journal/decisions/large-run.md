@@ -90,14 +90,12 @@ Repeating the failed backup crashed, because it empties the earlier files and th
 
 ## Restore
 
-Six parts sent all 200 segments in 265 s, at the S3 gateway's 270 MB/s, and verified them in 75 s. Two bugs then stopped it. The first is fixed, but the restore has not been repeated.
+Six parts sent all 200 segments in 265 s, at the S3 gateway's 270 MB/s, and verified them in 75 s. Two bugs then stopped it. Both are fixed, but the restore has not been repeated.
 
 1. The command exited with `connection closed by peer`. `has_restored_role` reused control connections that were idle for longer than `kControlIdleTimeout`,
    and did not retry. `ControlClient` now reconnects after half of that time.
 2. During the verification, each node's files grew from 14 to 16 GB to 21 to 24 GB, and over 100 files appeared in `pages/damaged`. At least two disks of 24 GB filled up, so the
-   cluster never started, and `bench check` did not run on it. The cause is unconfirmed. `TableQuarantine::keep_unlisted_tables` links every table
-   that the manifest does not list when the store opens, which would include files of a compaction: a restored node replaces its process without closing
-   the store. The next step is to wait for that compaction, or to cancel it, in `FinishRestore`.
+   cluster never started, and `bench check` did not run on it. [The causes](../bugs/restore-fills-the-disk.md) were a compaction of the whole store, and the quarantine of its outputs.
 
 ## Not done
 

@@ -17,6 +17,7 @@
 #include <cstdio>
 #include <system_error>
 
+#include "platform/rocksdb_compaction_records.h"
 #include "platform/rocksdb_environment.h"
 
 namespace quorate {
@@ -176,6 +177,7 @@ rocksdb::Options create_rocksdb_options(KeyValueStore::MergeFunction merge,
   options.write_buffer_size = 32 * kMebibyte;
   options.max_manifest_file_size = 16 * kMebibyte;
   options.listeners.push_back(std::make_shared<ManifestErrorListener>());
+  options.listeners.push_back(create_compaction_recorder());
   options.info_log = std::make_shared<LogAdapter>();
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;

@@ -13,6 +13,7 @@
 
 #include "base/checksum.h"
 #include "base/codec.h"
+#include "platform/rocksdb_compaction_records.h"
 #include "platform/rocksdb_options.h"
 #include "runtime/file.h"
 
@@ -178,15 +179,36 @@ Result<void> TableQuarantine::detach_all_tables(const std::string& error_message
 }
 
 Result<void> TableQuarantine::keep_unlisted_tables() {
+  const std::vector<Path> files = TRY(list_files(directory_));
   std::set<Path> unlisted;
-  std::ranges::copy_if(TRY(list_files(directory_)), std::inserter(unlisted, unlisted.end()),
-                       is_table);
+  std::ranges::copy_if(files, std::inserter(unlisted, unlisted.end()), is_table);
   if (unlisted.empty()) return {};
+  // The tables that the manifest lists, and that exist.
+  std::set<std::string> live_names;
   for (const rocksdb::LiveFileMetaData& table : TRY(read_manifest())) {
-    unlisted.erase(directory_ / table.relative_filename);
+    if (unlisted.erase(directory_ / table.relative_filename) > 0) {
+      live_names.insert(table.relative_filename);
+    }
+  }
+  const auto is_live = [&](const std::string& name) { return live_names.contains(name); };
+  for (const Path& file : files) {
+    if (!is_compaction_record(file)) continue;
+    const std::optional<CompactionRecord> record = read_compaction_record(file);
+    if (!record || !std::ranges::all_of(record->inputs, is_live)) continue;
+    for (const std::string& name : record->outputs) {
+      // RocksDB would delete it too, but only after a manifest write, which needs free space.
+      if (unlisted.erase(directory_ / name) > 0) TRY(remove_file_durably(directory_ / name));
+    }
   }
   for (const Path& table : unlisted) {
     TRY(link_file(table, damaged_directory_));
+  }
+  return {};
+}
+
+Result<void> TableQuarantine::remove_compaction_records() {
+  for (const Path& file : TRY(list_files(directory_))) {
+    if (is_compaction_record(file)) TRY(remove_file_durably(file));
   }
   return {};
 }

@@ -30,8 +30,11 @@ class TableQuarantine {
   Result<void> detach_all_tables(const std::string& error_message);
 
   // RocksDB takes a truncated manifest for an interrupted write, and deletes the tables that it
-  // omits. This keeps them in `damaged/`.
+  // omits. This keeps them in `damaged/`, except for the outputs of an interrupted compaction whose
+  // inputs are all listed and present. It deletes those.
   Result<void> keep_unlisted_tables();
+  // Must precede each opening of the database, which may use the recorded file names again.
+  Result<void> remove_compaction_records();
 
   // Moves the tables that were unreadable, but now pass their checksums, back to `detached/`.
   Result<void> detach_recovered_tables();

@@ -349,6 +349,7 @@ class RocksDbStore final : public LocalKeyValueStore {
     const std::unique_lock lock = close_database();
     TRY(ensure_directory(directory_));
     TRY(quarantine_.check_manifest_exists());
+    TRY(quarantine_.remove_compaction_records());
     rocksdb::DB* opened = nullptr;
     TRY(convert_status(rocksdb::DB::Open(options_, directory_, &opened)));
     std::unique_ptr<rocksdb::DB> database(opened);

@@ -4,8 +4,12 @@
 
 #include <absl/strings/match.h>
 #include <gtest/gtest.h>
+#include <rocksdb/db.h>
+
+#include <random>
 
 #include "page/redo.h"
+#include "platform/rocksdb_options.h"
 #include "platform/rocksdb_store.h"
 #include "protocol/placement.h"
 #include "runtime/file.h"
@@ -125,6 +129,45 @@ class PageDatabaseTest : public testing::Test {
   std::unique_ptr<PageDatabase> database_;
   std::unique_ptr<KeyValueStore> store_;
 };
+
+// The compaction of such a file would need space for a second copy of the last level.
+TEST_F(PageDatabaseTest, LoadedRedoOfAllSegmentsDoesNotEnterTheLevelAboveTheLast) {
+  constexpr SegmentId kSegmentCount = 5;
+  // That level is in use only once the last one exceeds max_bytes_for_level_base.
+  const rocksdb::Options options = create_rocksdb_options(nullptr, /*cache_bytes=*/0);
+  std::string redo(std::size_t{1} << 20U, '\0');
+  std::ranges::generate(redo, std::independent_bits_engine<std::mt19937, 7, unsigned>(1));
+  const auto load_pages = [&](const std::vector<CopiedPage>& pages) {
+    return await_completion<void>(loop_, [&](Completion<void> completion) {
+      database_->load_pages(std::make_shared<std::vector<CopiedPage>>(pages), /*is_redo=*/true,
+                            std::move(completion));
+    });
+  };
+  std::vector<CopiedPage> changed_pages;
+  for (SegmentId segment = 0; segment < kSegmentCount; ++segment) {
+    std::vector<CopiedPage> pages;
+    while (pages.size() * redo.size() * (kSegmentCount - 1) < options.max_bytes_for_level_base) {
+      pages.push_back({make_page_id(segment, 0, pages.size()),
+                       encode(PageRevision{1, {.index = 1}, false, redo})});
+    }
+    ASSERT_TRUE(is_success(load_pages(pages)));
+    changed_pages.push_back({pages[0].page, encode(PageRevision{2, {.index = 2}, false, "redo"})});
+  }
+
+  ASSERT_TRUE(is_success(load_pages(changed_pages)));
+
+  close_database();
+  rocksdb::DB* opened = nullptr;
+  ASSERT_TRUE(rocksdb::DB::OpenForReadOnly(options, directory_.get_path(), &opened).ok());
+  std::vector<rocksdb::LiveFileMetaData> files;
+  std::unique_ptr<rocksdb::DB>(opened)->GetLiveFilesMetaData(&files);
+  const auto spanning_file = std::ranges::find_if(files, [&](const auto& file) {
+    return file.smallestkey <= make_store_key(KeyKind::kPage, changed_pages.front().page) &&
+           file.largestkey >= make_store_key(KeyKind::kPage, changed_pages.back().page);
+  });
+  ASSERT_NE(spanning_file, files.end());
+  EXPECT_EQ(spanning_file->level, 0);
+}
 
 TEST_F(PageDatabaseTest, SilentLossOfAnImportedFileIsDamage) {
   import_version(1);

@@ -280,7 +280,7 @@ TEST_F(RocksDbStoreTest, ScanFreesTheSpaceOfValuesThatMergeToAFewBytes) {
   const auto is_reclaimed = [&] {
     std::error_code error;
     return std::ranges::all_of(std::filesystem::directory_iterator(path_), [&](const auto& entry) {
-      return !entry.is_regular_file(error) || entry.file_size(error) < 1'000'000;
+      return !entry.is_regular_file(error) || entry.file_size(error) < 1'000'000 || error;
     });
   };
   for (const bool has_operands : {true, false}) {
@@ -472,6 +472,65 @@ TEST_F(RocksDbStoreTest, TableThatATruncatedManifestOmitsIsKept) {
   restart_store();
 
   EXPECT_TRUE(std::filesystem::exists(path_ / "damaged" / table.filename()));
+}
+
+// Continues with the files that a crash during a compaction of two tables would leave.
+class InterruptedCompactionTest : public RocksDbStoreTest {
+ protected:
+  void SetUp() override {
+    const std::filesystem::path crashed_path = directory_.get_path() / "crashed";
+    merge_ = [source_path = path_, crashed_path](auto key, auto values) {
+      if (key == "key0050" && !std::filesystem::exists(crashed_path)) {
+        std::filesystem::copy(source_path, crashed_path);
+      }
+      return std::string(values.back());
+    };
+    restart_store();
+    ASSERT_TRUE(is_success(write_entries(entries_)));
+    input_name_ = find_file(".sst").filename();
+    ASSERT_TRUE(is_success(write_entries(entries_)));
+    ASSERT_TRUE(is_success(await_completion<void>(loop_, [&](Completion<void> completion) {
+      store_->purge_replaced_values(std::move(completion));
+    })));
+    output_name_ = find_file(".sst").filename();
+    store_ = nullptr;
+    ASSERT_EQ(find_file("compaction-"), "");
+    path_ = crashed_path;
+    ASSERT_TRUE(std::filesystem::exists(path_ / output_name_));
+  }
+
+  const Entries entries_ = generate_entries(0, 100);
+  std::filesystem::path input_name_;
+  std::filesystem::path output_name_;
+};
+
+TEST_F(InterruptedCompactionTest, OutputIsDeletedIfEveryInputIsLive) {
+  restart_store();
+
+  EXPECT_FALSE(std::filesystem::exists(path_ / "damaged"));
+  EXPECT_FALSE(std::filesystem::exists(path_ / output_name_));
+  EXPECT_EQ(find_file("compaction-"), "");
+  EXPECT_EQ(count_lost_entries(entries_), 0);
+}
+
+TEST_F(InterruptedCompactionTest, OutputIsKeptIfAnInputIsMissing) {
+  std::filesystem::remove(path_ / input_name_);
+  restart_store();
+
+  EXPECT_TRUE(std::filesystem::exists(path_ / "damaged" / output_name_));
+}
+
+TEST_F(InterruptedCompactionTest, OutputIsKeptIfTheManifestOmitsAnInput) {
+  restart_with_truncated_manifest();
+
+  EXPECT_TRUE(std::filesystem::exists(path_ / "damaged" / output_name_));
+}
+
+TEST_F(InterruptedCompactionTest, OutputIsKeptIfItsRecordIsDamaged) {
+  ASSERT_TRUE(is_success(flip_bit(find_file("compaction-"), 0)));
+  restart_store();
+
+  EXPECT_TRUE(std::filesystem::exists(path_ / "damaged" / output_name_));
 }
 
 TEST_F(RocksDbStoreTest, DamagedRecordOfLostKeysStandsForEveryKey) {

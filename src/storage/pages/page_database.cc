@@ -83,6 +83,24 @@ void write_history(KeyValueStore::Batch& batch, PageId page, std::string_view hi
   }
 }
 
+void write_loaded_pages(KeyValueStore::Batch& batch, const std::vector<CopiedPage>& pages) {
+  for (const auto& [page, history] : pages) {
+    bool is_image_due = false;
+    for_each_revision(history, [&](const PageRevision& revision) {
+      is_image_due |= needs_new_image(revision.version);
+    });
+    write_history(batch, page, history, is_image_due);
+  }
+}
+
+VersionRuns list_history_runs(const std::vector<CopiedPage>& pages) {
+  VersionRuns runs;
+  for (const auto& [page, history] : pages) {
+    append_history_runs(page, history, runs);
+  }
+  return runs;
+}
+
 void write_redo(KeyValueStore::Batch& batch, const RedoBuffer& redo, VersionRuns runs,
                 absl::FunctionRef<void(VersionRuns)> list_versions) {
   // Reused, because the page faults of a new vector take longer than sorting it.
@@ -376,11 +394,7 @@ void PageDatabase::write_checkpoint(std::shared_ptr<const RedoBuffer> redo,
 
 void PageDatabase::import_pages(std::vector<CopiedPage> pages, Completion<void> completion) {
   auto fill = [pages = std::move(pages)](KeyValueStore::Batch& batch, VersionLister list_versions) {
-    VersionRuns runs;
-    for (const auto& [page, history] : pages) {
-      append_history_runs(page, history, runs);
-    }
-    list_versions(std::move(runs));
+    list_versions(list_history_runs(pages));
     for (const auto& [page, history] : pages) {
       batch.merge(make_store_key(KeyKind::kPage, page), history);
     }
@@ -390,16 +404,21 @@ void PageDatabase::import_pages(std::vector<CopiedPage> pages, Completion<void> 
 
 void PageDatabase::load_pages(std::shared_ptr<const std::vector<CopiedPage>> pages, bool is_redo,
                               Completion<void> completion) {
+  // Without directory keys, a file that spans segments could enter the level above the last, from
+  // which one compaction would rewrite the whole store (journal/bugs/restore-fills-the-disk.md).
+  if (!pages->empty() && get_segment(pages->front().page) != get_segment(pages->back().page)) {
+    run_write(
+        [pages = std::move(pages)](KeyValueStore::Batch& batch, VersionLister list_versions) {
+          list_versions(list_history_runs(*pages));
+          write_loaded_pages(batch, *pages);
+        },
+        std::move(completion));
+    return;
+  }
   const auto runs = std::make_shared<VersionRuns>();
   auto fill = [runs, pages = std::move(pages)](KeyValueStore::Batch& batch) {
-    for (const auto& [page, history] : *pages) {
-      append_history_runs(page, history, *runs);
-      bool is_image_due = false;
-      for_each_revision(history, [&](const PageRevision& revision) {
-        is_image_due |= needs_new_image(revision.version);
-      });
-      write_history(batch, page, history, is_image_due);
-    }
+    *runs = list_history_runs(*pages);
+    write_loaded_pages(batch, *pages);
   };
   auto list_pages = [this, runs, completion = std::move(completion)](Result<void> result) mutable {
     if (!result) {

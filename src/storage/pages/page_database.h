@@ -52,7 +52,7 @@ class PageDatabase {
 
   // Requires ascending page ids.
   void import_pages(std::vector<CopiedPage> pages, Completion<void> completion);
-  // Like import_pages, for many pages. It writes the pages and the directory separately:
+  // Like import_pages, for many pages. It writes the pages of one segment apart from the directory:
   // a batch with both would span the keys of every earlier one, which compaction then rewrites.
   // With is_redo, it builds the images that are due. Otherwise several calls run concurrently.
   void load_pages(std::shared_ptr<const std::vector<CopiedPage>> pages, bool is_redo,
