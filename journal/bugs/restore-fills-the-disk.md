@@ -30,6 +30,8 @@ Both were reproduced with 110 MB per node, RocksDB's level and file sizes divide
 | Delete every unlisted table if no listed one is missing | Unsafe. A truncated manifest can omit both an ingested table and the compaction that consumed it |
 | Compare sequence numbers | The last level sets them to zero |
 
+In the small reproduction, the largest compaction fell from all 16 files of the last level to 5, which is the scaled limit.
+
 A crash between a compaction's manifest write and the deletion of its inputs still leaves those in the quarantine, until the node has recovered.
 
 ## Tests
