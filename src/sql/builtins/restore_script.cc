@@ -597,6 +597,7 @@ Result<Rows> generate_script(StatementContext& context) {
     return make_error(ErrorCode::kInsufficientPrivilege,
                       "permission denied: quorate_restore_script requires a superuser");
   }
+  const ContextScope scope(context, *context.transaction, context.catalog->get_shared_part());
   return ScriptBuilder(static_cast<SessionContext&>(context)).build_script();
 }
 

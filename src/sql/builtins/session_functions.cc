@@ -43,12 +43,17 @@ Result<Value> get_process_id(SessionContext& context, Arguments /*arguments*/) {
 }
 
 Result<Value> get_current_schema(SessionContext& context, Arguments /*arguments*/) {
-  const SearchPath path = context.get_search_path();
+  const SearchPath path = context.get_explicit_search_path();
   return path.empty() ? Value() : make_text(context.catalog->get_namespace_name(path.front()));
 }
 
+Result<Value> get_temporary_schema(SessionContext& context, Arguments /*arguments*/) {
+  return Value::from_integer(context.catalog->has_temporary_objects() ? kTemporaryNamespaceId : 0);
+}
+
 Result<Value> get_search_path(SessionContext& context, Arguments arguments) {
-  const SearchPath path = context.get_search_path();
+  const SearchPath path =
+      arguments[0].get_bool() ? context.get_search_path() : context.get_explicit_search_path();
   std::vector<Value> names;
   if (arguments[0].get_bool() && std::ranges::count(path, kSystemNamespaceId) == 0) {
     names.push_back(make_text(kSystemNamespace));
@@ -243,6 +248,10 @@ void add_session_objects(SystemObjects& objects) {
            make_function("current_database", {}, kName, get_database_name),
            make_function("current_schema", {}, kName, get_current_schema),
            make_function("current_schemas", {kBool}, *find_array_type(kName), get_search_path),
+           make_function("pg_my_temp_schema", {}, kOid, get_temporary_schema),
+           // A session sees only its own.
+           make_function("pg_is_other_temp_schema", {kOid}, kBool,
+                         make_constant(Value::from_bool(false))),
            make_function("pg_backend_pid", {}, kInt4, get_process_id),
            // Every node that accepts connections is a writer.
            make_function("pg_is_in_recovery", {}, kBool, make_constant(Value::from_bool(false))),

@@ -102,6 +102,7 @@ void Catalog::apply_changes(const ObjectMap& changes) {
   for (const auto& [id, object] : changes) {
     yield_if_slice_expired();
     update_map(objects_, id, object, object != nullptr);
+    if (is_temporary_id(id)) update_map(temporary_objects_, id, object, object != nullptr);
   }
   for (const bool is_option : {true, false}) {
     for (const auto& [id, object] : changes) {
@@ -111,8 +112,32 @@ void Catalog::apply_changes(const ObjectMap& changes) {
       }
     }
   }
-  has_only_public_namespace_ =
-      namespace_ids_by_name_.is_same_version({}) && find_namespace(kPublicNamespace);
+  has_only_public_namespace_ = namespace_ids_by_name_.is_same_version({}) &&
+                               temporary_objects_.is_same_version({}) &&
+                               find_namespace(kPublicNamespace);
+}
+
+std::shared_ptr<const Catalog> Catalog::derive_catalog(
+    const std::shared_ptr<const Catalog>& catalog, const ObjectMap& changes) {
+  if (changes.empty()) return catalog;
+  auto result = std::make_shared<Catalog>(*catalog);
+  result->apply_changes(changes);
+  if (!is_temporary_id(changes.begin()->first)) {
+    if (catalog->shared_part_)
+      result->shared_part_ = derive_catalog(catalog->shared_part_, changes);
+    return result;
+  }
+  if (result->temporary_objects_.is_same_version({})) return get_shared_part(catalog);
+  result->shared_part_ = get_shared_part(catalog);
+  result->mark_committed(catalog->change_count_, catalog->proposals_);
+  return result;
+}
+
+Catalog::ObjectMap Catalog::list_temporary_objects() const {
+  ObjectMap objects;
+  temporary_objects_.visit_values(
+      [&](const auto& object) { objects.emplace(get_object_id(*object), object); });
+  return objects;
 }
 
 void Catalog::mark_committed(std::uint64_t change_count, std::vector<SchemaProposal> proposals) {
@@ -308,6 +333,7 @@ std::vector<const RoutineSchema*> Catalog::list_routines(
     std::span<const ObjectId> search_path) const {
   std::vector<const RoutineSchema*> routines;
   for (const ObjectId namespace_id : list_searched_namespaces(namespace_name, search_path)) {
+    if (namespace_id == kTemporaryNamespaceId && namespace_name.empty()) continue;
     for (const RoutineSchema* routine :
          get_list(routines_by_name_, ScopedName{namespace_id, name})) {
       if (std::ranges::count(routines, routine->list_input_types(),

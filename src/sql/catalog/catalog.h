@@ -87,6 +87,21 @@ class Catalog {
   // Inserts or replaces each object of changes, and erases those that are null.
   void apply_changes(const ObjectMap& changes);
 
+  // Like apply_changes on a copy of catalog, but maintains its shared part. Either all or none of
+  // the ids in changes are temporary.
+  [[nodiscard]] static std::shared_ptr<const Catalog> derive_catalog(
+      const std::shared_ptr<const Catalog>& catalog, const ObjectMap& changes);
+  // Returns catalog without its temporary objects. Changes of those leave the result identical.
+  [[nodiscard]] static std::shared_ptr<const Catalog> get_shared_part(
+      const std::shared_ptr<const Catalog>& catalog) {
+    return catalog->shared_part_ ? catalog->shared_part_ : catalog;
+  }
+  [[nodiscard]] const Catalog& get_shared_part() const {
+    return shared_part_ ? *shared_part_ : *this;
+  }
+  [[nodiscard]] bool has_temporary_objects() const { return shared_part_ != nullptr; }
+  // Includes their options.
+  [[nodiscard]] ObjectMap list_temporary_objects() const;
   // Declares that this is a committed catalog, until the next apply_changes.
   void mark_committed(std::uint64_t change_count, std::vector<SchemaProposal> proposals);
 
@@ -139,7 +154,7 @@ class Catalog {
                                                   std::span<const ObjectId> search_path) const;
 
   // Returns the routines called name, in the order of their namespaces. Omits one whose input types
-  // are those of a routine in an earlier namespace.
+  // are those of a routine in an earlier namespace. A temporary one needs its namespace_name.
   [[nodiscard]] std::vector<const RoutineSchema*> list_routines(
       std::string_view namespace_name, std::string_view name,
       std::span<const ObjectId> search_path = kStoredSearchPath) const;
@@ -229,6 +244,10 @@ class Catalog {
   std::uint64_t change_count_ = 0;
   bool has_only_public_namespace_ = true;
   std::vector<SchemaProposal> proposals_;
+  // Null unless temporary_objects_ has an entry.
+  std::shared_ptr<const Catalog> shared_part_;
+  // Each is in objects_ too.
+  PersistentMap<ObjectId, std::shared_ptr<const CatalogObject>> temporary_objects_;
   PersistentMap<ObjectId, std::shared_ptr<const CatalogObject>> objects_;
   std::array<PersistentMap<ObjectId, const CatalogObject*>, std::variant_size_v<CatalogObject>>
       objects_by_kind_;

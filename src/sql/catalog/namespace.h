@@ -27,13 +27,18 @@ inline constexpr std::string_view kInformationSchema = "information_schema";
 
 inline constexpr ObjectId kSystemNamespaceId = 11;
 inline constexpr ObjectId kPublicNamespaceId = 2200;
-inline constexpr std::array<NamedObject, 3> kBuiltInNamespaces = {
+// Holds the objects of one session. See sql/context/temporary_objects.h.
+inline constexpr std::string_view kTemporaryNamespace = "pg_temp";
+inline constexpr ObjectId kTemporaryNamespaceId = 16383;
+inline constexpr std::array<NamedObject, 4> kBuiltInNamespaces = {
     {{kSystemNamespaceId, kSystemNamespace},
      {kPublicNamespaceId, kPublicNamespace},
-     {13000, kInformationSchema}}};
+     {13000, kInformationSchema},
+     {kTemporaryNamespaceId, kTemporaryNamespace}}};
 
 constexpr bool is_system_namespace(ObjectId namespace_id) {
-  return namespace_id < kFirstUserObjectId && namespace_id != kPublicNamespaceId;
+  return namespace_id < kFirstUserObjectId && namespace_id != kPublicNamespaceId &&
+         namespace_id != kTemporaryNamespaceId;
 }
 
 // The ids of the namespaces in which an unqualified name is searched, after pg_catalog.
@@ -44,6 +49,12 @@ inline constexpr std::array<ObjectId, 1> kStoredSearchPath = {kPublicNamespaceId
 
 // An ObjectOption of a relation or type outside public: the id of its namespace, in decimal.
 inline constexpr std::string_view kNamespaceOptionName = "namespace";
+// An ObjectOption of a temporary object that a role other than a superuser has created: the id of
+// that role, in decimal.
+inline constexpr std::string_view kOwnerOptionName = "owner";
+// ObjectOptions of a temporary table, for ON COMMIT DROP and ON COMMIT DELETE ROWS.
+inline constexpr std::string_view kDropOnCommitOptionName = "drop_on_commit";
+inline constexpr std::string_view kDeleteOnCommitOptionName = "delete_on_commit";
 // An ObjectOption of a namespace.
 inline constexpr std::string_view kCommentOptionName = "comment";
 // An ObjectOption of the database, present while public does not exist.

@@ -28,6 +28,7 @@ Result<const PublicationSchema*> resolve_publication(const Catalog& catalog,
 std::optional<TablePublication> find_table_publication(const Catalog& catalog,
                                                        const TableSchema& table,
                                                        const PublicationSchema& publication) {
+  if (is_temporary_id(table.id)) return std::nullopt;
   const auto includes_namespace = [&](const TableSchema* other) {
     return publication.has_all_tables ||
            find_member(publication, catalog.get_namespace_id_of(other->id)) != nullptr;

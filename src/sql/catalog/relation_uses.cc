@@ -56,13 +56,14 @@ Result<void> record_relation_read(StatementContext& context, ObjectId relation_i
     pending_ids.pop_back();
     if (const auto* table = std::get_if<TableSchema>(object)) {
       context.used_trees.record_read(*table, table->get_clustered_index());
-      context.used_trees.record_relation(table->id);
+      if (!is_temporary_id(table->id)) context.used_trees.record_relation(table->id);
     }
     const auto* view = std::get_if<ViewSchema>(object);
     if (view == nullptr || !visited_view_ids.insert(view->id).second) continue;
+    pending_ids.insert(pending_ids.end(), view->dependencies.begin(), view->dependencies.end());
+    if (is_temporary_id(view->id)) continue;
     context.used_trees.record_relation(view->id);
     if (guard_mode) TRY(context.transaction->contains(get_guard_tree(view->id), "", *guard_mode));
-    pending_ids.insert(pending_ids.end(), view->dependencies.begin(), view->dependencies.end());
   }
   return {};
 }

@@ -31,7 +31,7 @@ const IndexSchema* TableSchema::find_index(ObjectId index_id) const {
 }
 
 bool TableSchema::is_sharded_by_default(const IndexSchema& index) const {
-  if (index.kind != IndexKind::kNonUnique) return false;
+  if (index.kind != IndexKind::kNonUnique || is_temporary_id(id)) return false;
   const TypeId type = get_key_column(index.columns.front()).type.id;
   return type == TypeId::kTimestamp || type == TypeId::kTimestampTz || type == TypeId::kDate;
 }

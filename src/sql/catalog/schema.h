@@ -20,6 +20,13 @@ namespace quorate {
 using ObjectId = std::uint32_t;
 
 inline constexpr ObjectId kFirstUserObjectId = 16384;
+// The ids from here on are never stored. Each session has its own, for its objects in pg_temp.
+inline constexpr ObjectId kFirstTemporaryObjectId = 15U << 24U;
+
+constexpr bool is_temporary_id(ObjectId id) {
+  return id >= kFirstTemporaryObjectId;
+}
+
 inline constexpr std::string_view kPublicNamespace = "public";
 inline constexpr std::string_view kSystemNamespace = "pg_catalog";
 

@@ -94,9 +94,17 @@ class StatementContext {
                       call.trigger->name);
   }
 
+  // Returns an id for a temporary object, one of its parts or one of its trees. Can replace
+  // transaction by one that also has the session's temporary trees.
+  virtual Result<ObjectId> allocate_temporary_id() {
+    return make_error(ErrorCode::kFeatureNotSupported, "a temporary object needs a session");
+  }
+
   // Returns the namespaces of the setting search_path that exist and that the role may use.
   [[nodiscard]] virtual SearchPath get_session_search_path() const { return {kPublicNamespaceId}; }
 
+  // The same without an implicit pg_temp. New objects go to its first namespace.
+  [[nodiscard]] virtual SearchPath get_explicit_search_path() const { return get_search_path(); }
   // Returns the path that applies to the SQL being bound.
   [[nodiscard]] SearchPath get_search_path() const {
     return is_binding_stored_sql ? SearchPath{kPublicNamespaceId} : get_session_search_path();

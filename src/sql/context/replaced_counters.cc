@@ -60,7 +60,7 @@ Result<void> visit_rewound_counters(
 Result<void> mark_changed_sequences(SessionContext& context) {
   ExecutionState& execution = context.transaction_state.execution;
   std::vector<const SequenceSchema*> sequences =
-      execution.snapshot_catalog->list_objects<SequenceSchema>();
+      execution.snapshot_catalog->get_shared_part().list_objects<SequenceSchema>();
   std::erase_if(sequences, [&](const SequenceSchema* sequence) {
     return context.catalog->find_object<SequenceSchema>(sequence->id) == sequence ||
            execution.marked_sequence_ids.contains(sequence->id);

@@ -10,6 +10,7 @@
 #include "sql/context/auxiliary_commit.h"
 #include "sql/context/replaced_counters.h"
 #include "sql/context/session_context.h"
+#include "sql/context/temporary_objects.h"
 #include "txn/conflict_error.h"
 #include "txn/waiting/row_waiter.h"
 
@@ -91,6 +92,15 @@ bool moves_counter_backward(const SequenceParameters& parameters, const Sequence
              : parameters.is_before(position.last_value, counter.last_value);
 }
 
+Result<void> check_position(const SequenceSchema& sequence, const SequenceParameters& parameters,
+                            SequencePosition position) {
+  if (parameters.minimum <= position.last_value && position.last_value <= parameters.maximum)
+    return {};
+  return make_error(ErrorCode::kNumericValueOutOfRange,
+                    R"(setval: value {} is out of bounds for sequence "{}" ({}..{}))",
+                    position.last_value, sequence.name, parameters.minimum, parameters.maximum);
+}
+
 // A retry would read the same value, so this is not kSerializationFailure.
 Failure make_outdated_currval_error() {
   Failure failure = make_error(
@@ -108,6 +118,9 @@ Failure make_outdated_currval_error() {
 
 Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequence,
                                                    SequenceCaller caller) {
+  if (is_temporary_id(sequence.id)) [[unlikely]] {
+    return generate_temporary_value(sequence);
+  }
   const VersionedCatalog& newest = *TRY(get_newest_catalog());
   const SequenceParameters parameters = TRY(resolve_parameters(sequence, newest));
   context_.used_trees.record_counter_read(parameters.counter_key);
@@ -150,6 +163,15 @@ Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequenc
   if (caller == SequenceCaller::kExplicit) record_recent_value(sequence.id, *value);
   last_sequence_id_ = sequence.id;
   return state.current_value.emplace(*value);
+}
+
+Result<std::int64_t> SequenceCache::generate_temporary_value(const SequenceSchema& sequence) {
+  const SequenceParameters parameters = get_own_parameters(context_, sequence);
+  SequenceCounter& counter = context_.temporary_objects->get_counter(parameters);
+  const std::int64_t value = TRY(get_next_value(parameters, counter, sequence.name));
+  counter = {.last_value = value, .is_called = true};
+  last_sequence_id_ = sequence.id;
+  return use_state(sequence.id).current_value.emplace(value);
 }
 
 void SequenceCache::record_recent_value(ObjectId sequence_id, std::int64_t value) {
@@ -212,13 +234,20 @@ Result<void> SequenceCache::preserve_order(CounterLog& log, const SequenceParame
 Result<void> SequenceCache::set_position(const SequenceSchema& sequence,
                                          SequencePosition position) {
   State& state = use_state(sequence.id);
+  if (is_temporary_id(sequence.id)) {
+    const SequenceParameters parameters = get_own_parameters(context_, sequence);
+    TRY(check_position(sequence, parameters, position));
+    context_.temporary_objects->get_counter(parameters) = {position.last_value, position.is_called};
+    if (position.is_called) state.current_value = position.last_value;
+    return {};
+  }
   CounterLog& log =
       get_log(sequence, TRY(resolve_parameters(sequence, *TRY(get_newest_catalog()))));
   if (!TRY(log.repeat_assignment(position))) {
     // No rollback undoes the assignment, so position must not come from undecided or stale rows.
     if (context_.row_waiter != nullptr) TRY(context_.row_waiter->prepare_side_effect());
     if (context_.transaction_state.execution.has_read_tables || context_.used_trees.has_reads()) {
-      TRY(context_.runner->confirm_reads(*context_.transaction));
+      TRY(context_.runner->confirm_reads(context_.get_shared_transaction()));
     }
     TRY(check_migration_rivals(sequence, state, position));
     SequenceCounter new_counter;
@@ -226,13 +255,7 @@ Result<void> SequenceCache::set_position(const SequenceSchema& sequence,
         {}, [&](Transaction& transaction) -> Result<void> {
           const SequenceParameters parameters =
               TRY(resolve_parameters(sequence, *TRY(update_newest_catalog(transaction))));
-          if (position.last_value < parameters.minimum ||
-              position.last_value > parameters.maximum) {
-            return make_error(ErrorCode::kNumericValueOutOfRange,
-                              R"(setval: value {} is out of bounds for sequence "{}" ({}..{}))",
-                              position.last_value, sequence.name, parameters.minimum,
-                              parameters.maximum);
-          }
+          TRY(check_position(sequence, parameters, position));
           const SequenceCounter counter =
               TRY(read_and_confirm_counter(transaction, sequence, parameters));
           TRY(check_taken_values(transaction, sequence.id, position));
@@ -279,8 +302,7 @@ Result<void> SequenceCache::check_taken_values(Transaction& transaction, ObjectI
 Result<void> SequenceCache::check_migration_rivals(const SequenceSchema& sequence, State& state,
                                                    SequencePosition position) {
   const SequenceParameters parameters = get_own_parameters(context_, sequence);
-  if (context_.get_catalog() == context_.transaction_state.execution.snapshot_catalog ||
-      !is_snapshot_counter(sequence, parameters)) {
+  if (!context_.has_changed_shared_catalog() || !is_snapshot_counter(sequence, parameters)) {
     return {};
   }
   const std::unique_ptr<Transaction> newest =
@@ -313,6 +335,10 @@ bool SequenceCache::may_derive_position(const TakenValue& taken, bool is_target,
 
 Result<SequencePosition> SequenceCache::read_position(const SequenceSchema& sequence) {
   SequenceParameters parameters = get_own_parameters(context_, sequence);
+  if (is_temporary_id(sequence.id)) {
+    const SequenceCounter& counter = context_.temporary_objects->get_counter(parameters);
+    return SequencePosition{counter.last_value, counter.is_called};
+  }
   // The transaction must not conflict with its own calls of nextval and setval.
   SequenceCounter counter =
       TRY(read_counter(*context_.transaction, parameters, ReadMode::kUntracked));
@@ -345,6 +371,8 @@ Result<SequencePosition> SequenceCache::read_position(const SequenceSchema& sequ
 
 Result<std::int64_t> SequenceCache::prepare_change(const SequenceSchema& sequence) {
   const SequenceParameters parameters = get_own_parameters(context_, sequence);
+  if (is_temporary_id(sequence.id))
+    return context_.temporary_objects->get_counter(parameters).last_value;
   State& state = states_[sequence.id];
   const Range range = std::exchange(state.range, {});
   // As in PostgreSQL, the unused values of an explicit CACHE are lost.
@@ -532,8 +560,7 @@ bool SequenceCache::does_default_need_newest_value(const SequenceSchema& sequenc
                                                    const SequenceParameters& parameters,
                                                    const State& state) const {
   return calls_setval_ || state.uncached_transaction_count > 0 ||
-         (context_.get_catalog() != context_.transaction_state.execution.snapshot_catalog &&
-          is_snapshot_counter(sequence, parameters));
+         (context_.has_changed_shared_catalog() && is_snapshot_counter(sequence, parameters));
 }
 
 // The range of the reserving session follows it, so it is outdated from the start.

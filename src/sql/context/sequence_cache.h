@@ -134,6 +134,7 @@ class SequenceCache {
     std::int64_t maximum = 0;
   };
 
+  Result<std::int64_t> generate_temporary_value(const SequenceSchema& sequence);
   void record_recent_value(ObjectId sequence_id, std::int64_t value);
   State& use_state(ObjectId sequence_id);
   CounterLog& get_log(const SequenceSchema& sequence, const SequenceParameters& parameters);

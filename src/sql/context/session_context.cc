@@ -4,6 +4,7 @@
 #include "sql/context/nested_executor.h"
 #include "sql/context/notification_listener.h"
 #include "sql/context/parallel_tasks.h"
+#include "sql/context/temporary_objects.h"
 #include "sql/plan/privileges.h"
 #include "txn/waiting/row_waiter.h"
 
@@ -100,9 +101,24 @@ MemoryLimits SessionContext::get_memory_limits(MemoryUse use) const {
 }
 
 SearchPath SessionContext::resolve_search_path() const {
+  SearchPath path = get_explicit_search_path();
+  if (!catalog->has_temporary_objects() || std::ranges::count(path, kTemporaryNamespaceId) > 0)
+    return path;
+  // Another role must not replace the tables of a routine that runs as the superuser.
+  const auto has_owner = [&](const auto& entry) {
+    return catalog->find_option({entry.first}, kOwnerOptionName) != nullptr;
+  };
+  const bool is_last =
+      definer_depth > 0 && std::ranges::any_of(catalog->list_temporary_objects(), has_owner);
+  path.insert(is_last ? path.end() : path.begin(), kTemporaryNamespaceId);
+  return path;
+}
+
+SearchPath SessionContext::get_explicit_search_path() const {
   SearchPath path;
   for (const std::string& name : settings.get_values().search_path) {
     const std::optional<ObjectId> id = catalog->find_namespace(name == "$user" ? user_name : name);
+    if (id == kTemporaryNamespaceId && !path.empty() && !catalog->has_temporary_objects()) continue;
     if (id && std::ranges::count(path, *id) == 0 && may_use_namespace(*catalog, role_id, *id)) {
       path.push_back(*id);
     }
@@ -140,6 +156,7 @@ void SessionContext::apply_role(const SettingValues& values) {
 
 Result<RowLockOutcome> SessionContext::try_lock_row(const TableSchema& table,
                                                     std::string_view row_key, ReadMode mode) {
+  if (is_temporary_id(table.id)) return RowLockOutcome::kAcquired;
   if (row_waiter != nullptr && row_waiter->is_refused(table.get_clustered_index().tree, row_key))
     return RowLockOutcome::kLockedByOther;
   return get_locks().try_lock_row(
@@ -178,6 +195,32 @@ void SessionContext::set_catalog(std::shared_ptr<const Catalog> new_catalog) {
   }
   catalog_ = std::move(new_catalog);
   catalog = catalog_.get();
+}
+
+Result<void> SessionContext::load_catalog(Transaction& source) {
+  std::shared_ptr<const Catalog> loaded = TRY(shared.catalogs.get_catalog(source));
+  if (temporary_objects) [[unlikely]] {
+    loaded = TRY(temporary_objects->extend_catalog(loaded));
+  }
+  set_catalog(std::move(loaded));
+  return {};
+}
+
+void SessionContext::set_transaction(Transaction* new_transaction) {
+  transaction =
+      temporary_objects ? temporary_objects->wrap_transaction(new_transaction) : new_transaction;
+}
+
+Transaction& SessionContext::get_shared_transaction() const {
+  return temporary_objects ? temporary_objects->unwrap_transaction(*transaction) : *transaction;
+}
+
+Result<ObjectId> SessionContext::allocate_temporary_id() {
+  if (!temporary_objects) {
+    temporary_objects = std::make_unique<TemporaryObjects>(shared.writer.memory_pool);
+    set_transaction(transaction);
+  }
+  return temporary_objects->allocate_id();
 }
 
 std::int64_t SessionContext::read_clock() const {

@@ -30,6 +30,7 @@ namespace quorate {
 using PreparedStatementMap = absl::flat_hash_map<std::string, std::shared_ptr<PreparedStatement>>;
 
 class SlotSession;
+class TemporaryObjects;
 class NotificationListener;
 class NotificationPoller;
 
@@ -84,6 +85,8 @@ class SessionContext final : public StatementContext, private RoleSwitch {
     }
     return resolve_search_path();
   }
+  [[nodiscard]] SearchPath get_explicit_search_path() const override;
+  Result<ObjectId> allocate_temporary_id() override;
   Result<std::int64_t> prepare_sequence_change(const SequenceSchema& sequence) override {
     return sequences.prepare_change(sequence);
   }
@@ -131,6 +134,19 @@ class SessionContext final : public StatementContext, private RoleSwitch {
   // Returns the owner of catalog.
   [[nodiscard]] const std::shared_ptr<const Catalog>& get_catalog() const { return catalog_; }
   void set_catalog(std::shared_ptr<const Catalog> new_catalog);
+  // Calls set_catalog with the committed catalog of source, and the committed temporary objects.
+  Result<void> load_catalog(Transaction& source);
+  // Returns whether the transaction has changed an object that is not temporary.
+  [[nodiscard]] bool has_changed_shared_catalog() const {
+    const std::shared_ptr<const Catalog>& old_catalog =
+        transaction_state.execution.snapshot_catalog;
+    return catalog_ != old_catalog &&
+           (!old_catalog || &catalog_->get_shared_part() != &old_catalog->get_shared_part());
+  }
+  // Assigns transaction, with the temporary trees added. new_transaction may be null.
+  void set_transaction(Transaction* new_transaction);
+  // Returns transaction without the temporary trees, as the runner needs it.
+  [[nodiscard]] Transaction& get_shared_transaction() const;
   // Returns to the catalog of an earlier point of the transaction.
   void restore_catalog(const std::shared_ptr<const Catalog>& old_catalog) {
     if (catalog_ == old_catalog) return;
@@ -172,6 +188,8 @@ class SessionContext final : public StatementContext, private RoleSwitch {
   // See SessionOptions.
   const std::function<void(const Error&)> close_connection;
   const std::function<void()> announce_notifications;
+  // Null unless the session has temporary objects, or its transaction has created one.
+  std::unique_ptr<TemporaryObjects> temporary_objects;
   // Null until the first LISTEN.
   std::unique_ptr<NotificationListener> listener;
   std::function<std::vector<CursorDescription>()> list_cursors;

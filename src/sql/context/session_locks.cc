@@ -62,7 +62,7 @@ Result<bool> SessionLocks::acquire_advisory_lock(const LockName& name, LockMode 
       retry_lock_.record_wait(key);
     }
     context_.transaction_state.execution.has_postponed_turn |=
-        context_.runner->postpone_turn(*context_.transaction);
+        context_.runner->postpone_turn(context_.get_shared_transaction());
   };
   HeldLock* const lock =
       TRY(acquire_lock(key, {.is_conditional = is_conditional, .before_wait = postpone_turn}));

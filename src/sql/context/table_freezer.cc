@@ -70,11 +70,12 @@ Result<void> TableFreezer::freeze_for_reexecution() {
 void TableFreezer::record_statement_failure() {
   const TransactionState& state = context_.transaction_state;
   if (!state.has_lost || context_.transaction == nullptr ||
-      context_.get_catalog() == state.execution.snapshot_catalog ||
+      !context_.has_changed_shared_catalog() ||
       context_.settings.get_isolation() != IsolationLevel::kReadCommitted) {
     return;
   }
-  for (const TableSchema* table : state.execution.snapshot_catalog->list_objects<TableSchema>()) {
+  for (const TableSchema* table :
+       state.execution.snapshot_catalog->get_shared_part().list_objects<TableSchema>()) {
     if (context_.used_trees.has_scanned(*table) && is_too_large_to_lock(*table).value_or(false)) {
       context_.freezes.required_table_ids.insert(table->id);
     }
@@ -100,7 +101,8 @@ void TableFreezer::end_transaction() {
 Result<void> TableFreezer::freeze_for_truncation(std::span<const TableSchema* const> tables) {
   // After a rollback to a savepoint, the publication would abort the transaction's own writes (C1).
   if (context_.is_one_shot() || context_.transaction_state.execution.has_savepoint) return {};
-  const Catalog& snapshot_catalog = *context_.transaction_state.execution.snapshot_catalog;
+  const Catalog& snapshot_catalog =
+      context_.transaction_state.execution.snapshot_catalog->get_shared_part();
   const UsedTrees& uses = context_.used_trees;
   std::set<ObjectId> table_ids;
   for (const TableSchema* table : tables) {

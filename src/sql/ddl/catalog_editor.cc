@@ -7,7 +7,9 @@
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/relation_uses.h"
 #include "sql/catalog/system_trees.h"
+#include "sql/catalog/temporary_trees.h"
 #include "sql/ddl/publications.h"
+#include "sql/plan/privileges.h"
 #include "types/utf8.h"
 
 namespace quorate {
@@ -71,12 +73,30 @@ Result<std::optional<Relation>> CatalogEditor::resolve_relation(const ast::Quali
     return make_error(ErrorCode::kInsufficientPrivilege,
                       R"(permission denied: "{}" is a system catalog)", name.name);
   }
+  if (relation) {
+    const auto* index = std::get_if<IndexReference>(&*relation);
+    TRY(check_restriction(index != nullptr ? index->table->id : get_relation_id(*relation)));
+  }
   return relation;
 }
 
+Result<void> CatalogEditor::check_restriction(ObjectId id) const {
+  if (!restriction_ || is_temporary_owner(get_catalog(), context_->role_id, id)) return {};
+  return Failure(*restriction_);
+}
+
 Result<ObjectId> CatalogEditor::resolve_user_namespace(std::string_view name) const {
-  const SearchPath ids = name.empty() ? context_->get_search_path()
+  const ObjectId id = TRY(resolve_creation_namespace(name));
+  if (id != kTemporaryNamespaceId) return id;
+  return make_error(ErrorCode::kFeatureNotSupported,
+                    "this statement is not supported for schema {}", kTemporaryNamespace);
+}
+
+Result<ObjectId> CatalogEditor::resolve_creation_namespace(std::string_view name) const {
+  const SearchPath ids = name.empty() ? context_->get_explicit_search_path()
                                       : SearchPath{TRY(get_catalog().resolve_namespace(name))};
+  if (restriction_ && (ids.empty() || ids.front() != kTemporaryNamespaceId))
+    return Failure(*restriction_);
   if (ids.empty()) {
     return make_error(ErrorCode::kInvalidSchemaName, "search_path has no schema to create in");
   }
@@ -88,7 +108,7 @@ Result<ObjectId> CatalogEditor::resolve_user_namespace(std::string_view name) co
 
 Result<std::optional<ObjectId>> CatalogEditor::allocate_relation_id(const ast::QualifiedName& name,
                                                                     bool if_not_exists) {
-  const ObjectId namespace_id = TRY(resolve_user_namespace(name.schema));
+  const ObjectId namespace_id = TRY(resolve_creation_namespace(name.schema));
   // A backup qualifies each name, and can be older than the system table that has it now.
   const bool is_unused = !name.schema.empty() &&
                          !get_catalog().find_relation(name.schema, name.name) &&
@@ -99,11 +119,17 @@ Result<std::optional<ObjectId>> CatalogEditor::allocate_relation_id(const ast::Q
 }
 
 Result<ObjectId> CatalogEditor::allocate_member_id(ObjectId namespace_id) {
-  const ObjectId id = allocate_id();
+  const ObjectId id = namespace_id == kTemporaryNamespaceId ? TRY(context_->allocate_temporary_id())
+                                                            : allocate_id();
   if (namespace_id != kPublicNamespaceId) {
     TRY(set_option({id}, kNamespaceOptionName, std::to_string(namespace_id)));
   }
+  if (restriction_) TRY(set_option({id}, kOwnerOptionName, std::to_string(context_->role_id)));
   return id;
+}
+
+Result<ObjectId> CatalogEditor::allocate_part_id(ObjectId owner_id) {
+  return is_temporary_id(owner_id) ? context_->allocate_temporary_id() : allocate_id();
 }
 
 Result<bool> CatalogEditor::check_unused_name(ObjectId sibling_id, std::string_view name,
@@ -198,10 +224,11 @@ Result<void> CatalogEditor::set_option(OptionOwner owner, std::string_view name,
                                        std::optional<std::string> value) {
   const ObjectOption* option = get_catalog().find_option(owner, name);
   if (!value) return option == nullptr ? Result<void>() : erase_object(option->id);
-  return put_object(ObjectOption{.id = option == nullptr ? allocate_id() : option->id,
-                                 .name = std::string(name),
-                                 .value = std::move(*value),
-                                 .owner = owner});
+  return put_object(
+      ObjectOption{.id = option == nullptr ? TRY(allocate_part_id(owner.object_id)) : option->id,
+                   .name = std::string(name),
+                   .value = std::move(*value),
+                   .owner = owner});
 }
 
 DdlResult CatalogEditor::take_result() {
@@ -210,10 +237,24 @@ DdlResult CatalogEditor::take_result() {
 }
 
 Result<void> CatalogEditor::write_object(ObjectId id, std::shared_ptr<const CatalogObject> object) {
-  if (id > kMaxTypeObjectId) {
+  if (is_temporary_id(header_.next_object_id)) {
     return make_error(ErrorCode::kProgramLimitExceeded, "the database has used all {} object ids",
-                      kMaxTypeObjectId);
+                      kFirstTemporaryObjectId);
   }
+  // An option follows its owner, which is checked.
+  if (const CatalogObject* old_object = get_catalog().find_any_object(id);
+      !is_temporary_id(id) ||
+      (old_object != nullptr && !std::holds_alternative<ObjectOption>(*old_object))) {
+    TRY(check_restriction(id));
+  }
+  if (!is_temporary_id(id)) TRY(store_object(id, object.get()));
+  written_ids_.insert(id);
+  catalogs_.push_back(Catalog::derive_catalog(catalogs_.back(), {{id, std::move(object)}}));
+  context_->catalog = catalogs_.back().get();
+  return {};
+}
+
+Result<void> CatalogEditor::store_object(ObjectId id, const CatalogObject* object) {
   if (const CatalogObject* old_object = get_catalog().find_any_object(id)) {
     const bool has_type =
         std::holds_alternative<TypeSchema>(*old_object) ||
@@ -223,19 +264,19 @@ Result<void> CatalogEditor::write_object(ObjectId id, std::shared_ptr<const Cata
   }
   Transaction& transaction = get_transaction();
   if (header_.change_count == 0) {
-    for (const CatalogObject* initial_object : get_catalog().list_all_objects()) {
+    for (const CatalogObject* initial_object : get_catalog().get_shared_part().list_all_objects()) {
       TRY(write_catalog_object(transaction, get_object_id(*initial_object), initial_object));
     }
   }
   ++header_.change_count;
   TRY(write_catalog_header(transaction, header_));
-  TRY(write_catalog_object(transaction, id, object.get()));
+  TRY(write_catalog_object(transaction, id, object));
   TRY(record_catalog_change(transaction, header_.change_count, id));
   transaction.mark_schema_change(kCatalogTree);
   if (const auto* old_table = get_catalog().find_object<TableSchema>(id)) {
     mark_table_change(transaction, *old_table);
     // Each reader of a partition has the guard of that partition.
-    const auto* table = std::get_if<TableSchema>(object.get());
+    const auto* table = std::get_if<TableSchema>(object);
     if (!old_table->partitioning || table == nullptr ||
         !differ_only_in_partitions(*old_table, *table)) {
       transaction.mark_schema_change(get_table_guard_tree(id));
@@ -245,11 +286,12 @@ Result<void> CatalogEditor::write_object(ObjectId id, std::shared_ptr<const Cata
   }
   if (get_catalog().find_object<ViewSchema>(id) != nullptr) TRY(lock_view_guard(transaction, id));
 
-  auto catalog = std::make_shared<Catalog>(get_catalog());
-  catalog->apply_changes({{id, std::move(object)}});
-  catalogs_.push_back(std::move(catalog));
-  context_->catalog = catalogs_.back().get();
   return {};
+}
+
+Result<TreeId> create_table_tree(StatementContext& context, ObjectId table_id) {
+  if (!is_temporary_id(table_id)) return context.transaction->create_tree();
+  return make_temporary_tree(TRY(context.allocate_temporary_id()));
 }
 
 void mark_table_change(Transaction& transaction, const TableSchema& table) {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -39,6 +40,8 @@ class CatalogEditor {
   Result<std::optional<Relation>> resolve_relation(const ast::QualifiedName& name, bool if_exists);
 
   // An empty name stands for the first of the search path. Fails for a system namespace.
+  [[nodiscard]] Result<ObjectId> resolve_creation_namespace(std::string_view name) const;
+  // The same, but also fails for pg_temp.
   [[nodiscard]] Result<ObjectId> resolve_user_namespace(std::string_view name) const;
 
   // Returns the id for a new relation called name: nullopt, after a notice, if one exists and
@@ -63,7 +66,14 @@ class CatalogEditor {
                                                      std::string_view detail,
                                                      std::string_view label) const;
 
+  // Returns the id for a new object that is not temporary, or for a part of one.
   ObjectId allocate_id() { return header_.next_object_id++; }
+  // Returns the id for a new part or option of the object owner_id.
+  Result<ObjectId> allocate_part_id(ObjectId owner_id);
+  // Makes each later use of anything but the temporary objects of the current role fail with error.
+  void restrict_to_own_objects(Error error) { restriction_ = std::move(error); }
+  // Includes the erased objects.
+  [[nodiscard]] const std::set<ObjectId>& get_written_ids() const { return written_ids_; }
 
   // Inserts or replaces.
   Result<void> put_object(CatalogObject object);
@@ -95,13 +105,21 @@ class CatalogEditor {
   Result<void> record_time_zones(const TableSchema& old_table, const TableSchema& table);
   Result<void> write_object(ObjectId id, std::shared_ptr<const CatalogObject> object);
 
+  Result<void> store_object(ObjectId id, const CatalogObject* object);
+  [[nodiscard]] Result<void> check_restriction(ObjectId id) const;
+
   StatementContext* context_;
   // The original catalog first.
   std::vector<std::shared_ptr<const Catalog>> catalogs_;
   CatalogHeader header_;
   DdlResult result_;
   bool has_changed_type_name_ = false;
+  std::optional<Error> restriction_;
+  std::set<ObjectId> written_ids_;
 };
+
+// Returns an empty tree for the table table_id.
+Result<TreeId> create_table_tree(StatementContext& context, ObjectId table_id);
 
 // Calls Transaction::mark_schema_change for each tree through which a query can read table.
 void mark_table_change(Transaction& transaction, const TableSchema& table);

@@ -84,7 +84,7 @@ Result<bool> choose_sharding(const TableSchema& table, const IndexSchema& index,
     return make_error(ErrorCode::kInvalidParameterValue,
                       "shard_by_writer cannot be on for a unique index");
   }
-  return requested.value_or(table.is_sharded_by_default(index));
+  return !is_temporary_id(table.id) && requested.value_or(table.is_sharded_by_default(index));
 }
 
 void add_task(CatalogEditor& editor, PostCommitTask::Kind kind, ConstraintId constraint) {
@@ -137,7 +137,7 @@ Result<void> add_definition(CatalogEditor& editor, TableSchema table,
                             const ast::IndexDefinition& definition, ExistingRows existing_rows) {
   if (definition.kind == IndexKind::kPrimaryKey) return add_primary_key(editor, table, definition);
   IndexSchema index = TRY(define_index(editor, table, definition));
-  index.tree = TRY(editor.get_transaction().create_tree());
+  index.tree = TRY(create_table_tree(editor.get_context(), table.id));
   if (existing_rows == ExistingRows::kOnline) {
     index.is_maintained = false;
     index.is_readable = false;
@@ -165,7 +165,7 @@ Result<void> put_new_constraint(CatalogEditor& editor, TableSchema table, Object
 
 Result<void> add_definition(CatalogEditor& editor, TableSchema table,
                             const ast::CheckDefinition& definition, ExistingRows existing_rows) {
-  const ObjectId id = editor.allocate_id();
+  const ObjectId id = TRY(editor.allocate_part_id(table.id));
   CheckConstraint check{
       .id = id,
       .name = definition.name,
@@ -237,6 +237,7 @@ Result<ForeignKey> define_foreign_key(const TableSchema& table, const TableSchem
                          .parent_index_id = index.id,
                          .on_delete = definition.on_delete,
                          .on_update = definition.on_update,
+                         .is_propagated = is_temporary_id(parent.id),
                          .timing = definition.timing};
   for (const IndexColumn& column : index.columns) {
     const auto position = std::ranges::find(parent_columns, column.column_index);
@@ -264,13 +265,18 @@ Result<void> add_definition(CatalogEditor& editor, TableSchema table,
                             ExistingRows existing_rows) {
   TRY(check_constraint_name(table, definition.name));
   const TableSchema& parent = *TRY(editor.resolve_table(definition.parent_table));
+  if (is_temporary_id(table.id) != is_temporary_id(parent.id)) {
+    return make_error(ErrorCode::kInvalidTableDefinition,
+                      "constraints on {0} tables may reference only {0} tables",
+                      is_temporary_id(table.id) ? "temporary" : "permanent");
+  }
   if (parent.partitioning) {
     return make_error(ErrorCode::kFeatureNotSupported,
                       R"(a foreign key that references partitioned table "{}" is not supported)",
                       parent.name);
   }
   ForeignKey foreign_key = TRY(define_foreign_key(table, parent, definition));
-  const ObjectId id = foreign_key.id = editor.allocate_id();
+  const ObjectId id = foreign_key.id = TRY(editor.allocate_part_id(table.id));
   if (foreign_key.name.empty()) {
     foreign_key.name = editor.generate_constraint_name(
         table, fmt::format("{}", fmt::join(definition.columns, "_")), "fkey");
@@ -305,7 +311,7 @@ Result<bool> has_definition(CatalogEditor& editor, TableSchema table, const Inde
 
 Result<ExistingRows> choose_existing_rows(CatalogEditor& editor, const TableSchema& table,
                                           bool is_standalone) {
-  if (table.partitioning) return ExistingRows::kLocked;
+  if (table.partitioning || is_temporary_id(table.id)) return ExistingRows::kLocked;
   if (!is_standalone) return ExistingRows::kUnlocked;
   const NextKey next_key = TRY(
       scan_table(editor.get_context(), table, {}, ReadMode::kUntracked,
@@ -315,7 +321,8 @@ Result<ExistingRows> choose_existing_rows(CatalogEditor& editor, const TableSche
 }
 
 ReadMode prepare_scan(CatalogEditor& editor, const TableSchema& table, ExistingRows existing_rows) {
-  if (existing_rows == ExistingRows::kLocked) return ReadMode::kExclusive;
+  if (existing_rows == ExistingRows::kLocked || is_temporary_id(table.id))
+    return ReadMode::kExclusive;
   editor.get_result().unlocked_table_ids.push_back(table.id);
   editor.get_context().used_trees.record_schema_scan(table);
   return ReadMode::kUntracked;
@@ -328,7 +335,7 @@ Result<IndexSchema> define_index(CatalogEditor& editor, TableSchema& table,
     return make_error(ErrorCode::kTooManyColumns, "cannot use more than {} columns in an index",
                       kMaxIndexColumns);
   }
-  IndexSchema index{.id = editor.allocate_id(),
+  IndexSchema index{.id = TRY(editor.allocate_part_id(table.id)),
                     .name = definition.name,
                     .kind = definition.kind,
                     .are_nulls_equal = definition.are_nulls_equal,
@@ -488,6 +495,7 @@ Result<void> validate_constraint(CatalogEditor& editor, ConstraintId constraint,
 
 void propagate_foreign_key(CatalogEditor& editor, ConstraintId constraint,
                            const TableSchema& parent) {
+  if (is_temporary_id(parent.id)) return;
   editor.get_transaction().mark_schema_change(parent.get_clustered_index().tree);
   add_task(editor, PostCommitTask::Kind::kPropagateForeignKey, constraint);
 }
@@ -509,7 +517,7 @@ Result<void> renumber_foreign_keys(CatalogEditor& editor, ObjectId table_id,
   for (const auto& [key_id, child_id] : child_ids_by_key_id) {
     TableSchema child = editor.get_table(child_id);
     ForeignKey& key = *std::ranges::find(child.foreign_keys, key_id, &ForeignKey::id);
-    key.id = editor.allocate_id();
+    key.id = TRY(editor.allocate_part_id(child_id));
     if (const ObjectOption* order =
             catalog.find_option({child_id}, get_column_order_option_name(key_id))) {
       TRY(editor.set_option({child_id}, get_column_order_option_name(key.id), order->value));

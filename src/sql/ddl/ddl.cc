@@ -18,6 +18,7 @@
 #include "sql/ddl/scan_plan.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/tables.h"
+#include "sql/ddl/temporary_definitions.h"
 #include "sql/ddl/triggers.h"
 #include "sql/ddl/types.h"
 #include "sql/ddl/views.h"
@@ -28,11 +29,13 @@ namespace quorate {
 Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, const DdlParameters& parameters,
                               StatementContext& context, std::shared_ptr<const Catalog> catalog,
                               bool is_standalone) {
-  TRY(check_ddl_privileges(context, statement));
+  const Result<void> permission = check_ddl_privileges(context, statement);
+  if (!permission && !is_allowed_for_temporary_owner(statement)) return Failure(permission.error());
   const Catalog& old_catalog = *catalog;
   const std::unique_ptr<CatalogEditor> owner =
       TRY(CatalogEditor::create(context, std::move(catalog)));
   CatalogEditor& editor = *owner;
+  if (!permission) editor.restrict_to_own_objects(permission.error());
   TRY(std::visit(
       Overloaded{
           [&](const ast::CreateTable& body) { return create_table(editor, body); },
@@ -77,6 +80,7 @@ Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, const DdlParam
           [&](const ast::ChangeOwner& body) { return check_owner_change(editor, body); },
       },
       statement.body));
+  TRY(check_temporary_definitions(editor));
   TRY(update_all_partitions(editor, old_catalog));
   if (editor.has_changed_type_name()) TRY(rebuild_type_name_indexes(editor));
   if (editor.has_changed_type_name() || has_changed_partitioned_table(editor, old_catalog))

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/overloaded.h"
 #include "sql/catalog/extensions.h"
 #include "sql/ddl/relation_references.h"
 #include "sql/ddl/stored_expression.h"
@@ -134,6 +135,37 @@ Result<std::vector<Dependency>> list_dependencies(const Catalog& catalog) {
   TRY(append_dependencies<TypeSchema>(catalog, dependencies));
   TRY(append_dependencies<RoutineSchema>(catalog, dependencies));
   return dependencies;
+}
+
+Result<std::vector<ObjectId>> list_referenced_ids(const Catalog& catalog,
+                                                  const CatalogObject& object) {
+  std::vector<Dependency> dependencies;
+  DependencyCollector collector(catalog, get_object_id(object), dependencies);
+  TRY(std::visit(
+      [&](const auto& schema) -> Result<void> {
+        if constexpr (requires { collector.add_parts(schema); }) return collector.add_parts(schema);
+        return {};
+      },
+      object));
+  std::vector<ObjectId> ids;
+  const auto append_ids = [&](const auto& elements, auto get_id) {
+    std::ranges::transform(elements, std::back_inserter(ids), get_id);
+  };
+  append_ids(dependencies, &Dependency::referenced_id);
+  std::visit(
+      Overloaded{[&](const TableSchema& table) {
+                   append_ids(table.foreign_keys, &ForeignKey::parent_table_id);
+                 },
+                 [&](const ViewSchema& view) { append_ids(view.dependencies, std::identity()); },
+                 [&](const SequenceSchema& sequence) { ids.push_back(sequence.owner_table_id); },
+                 [&](const ObjectOption& option) { ids.push_back(option.owner.object_id); },
+                 [&](const RoleSchema& role) { append_ids(role.grants, &Grant::relation_id); },
+                 [&](const PublicationSchema& publication) {
+                   append_ids(publication.members, &PublicationMember::object_id);
+                 },
+                 [](const auto& /*schema*/) {}},
+      object);
+  return ids;
 }
 
 }  // namespace quorate

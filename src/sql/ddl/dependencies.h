@@ -40,4 +40,8 @@ Result<std::vector<ObjectId>> list_named_objects(const Catalog& catalog, std::st
 // Lists those of each owner in the order of Part.
 Result<std::vector<Dependency>> list_dependencies(const Catalog& catalog);
 
+// Returns the ids that object, of any kind, depends on or stores. They can repeat.
+Result<std::vector<ObjectId>> list_referenced_ids(const Catalog& catalog,
+                                                  const CatalogObject& object);
+
 }  // namespace quorate

@@ -114,7 +114,7 @@ class ObjectDropper {
   Result<void> drop_non_relation(ObjectId id, std::string_view description) {
     // The defaults of two domains can name each other.
     if (!dropped_ids_.insert(id).second) return {};
-    TRY(add_missing_dependencies(editor_, id));
+    if (!is_temporary_id(id)) TRY(add_missing_dependencies(editor_, id));
     TRY(drop_dependents(id, description));
     return editor_.erase_object(id);
   }
@@ -199,7 +199,7 @@ class ObjectDropper {
     const TableSchema& old_table = editor_.get_table(table_id);
     TableSchema table = old_table;
     if (index.is_clustered()) {
-      table.indexes.front() = {.id = editor_.allocate_id(), .tree = index.tree};
+      table.indexes.front() = {.id = TRY(editor_.allocate_part_id(table_id)), .tree = index.tree};
       TRY(rewrite_table(editor_.get_context(), old_table, table));
     } else {
       TRY(editor_.get_transaction().drop_tree(old_table.find_index(index.id)->tree));
@@ -210,8 +210,10 @@ class ObjectDropper {
 
   Result<void> drop_sequence(const SequenceSchema& sequence) {
     TRY(drop_dependents(sequence.id, "sequence " + sequence.name));
-    editor_.get_result().tasks.push_back(
-        {.kind = PostCommitTask::Kind::kEraseSequenceCounter, .counter_key = sequence.counter_key});
+    if (!is_temporary_id(sequence.id)) {
+      editor_.get_result().tasks.push_back({.kind = PostCommitTask::Kind::kEraseSequenceCounter,
+                                            .counter_key = sequence.counter_key});
+    }
     return editor_.erase_object(sequence.id);
   }
 
@@ -502,7 +504,7 @@ Result<void> truncate_tables(CatalogEditor& editor, const ast::Truncate& stateme
       if (!statement.restarts_sequences) break;
       TRY(update_sequence(editor, *sequence, {.restart = sequence->start}));
     }
-    TRY(replace_trees(editor.get_transaction(), table));
+    TRY(replace_trees(editor.get_context(), table));
     TRY(editor.put_object(std::move(table)));
   }
   TRY(record_truncation(editor.get_context(), tables, statement));

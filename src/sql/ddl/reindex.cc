@@ -40,7 +40,7 @@ Result<bool> salvage_damaged_trees(CatalogEditor& editor, TableSchema& table) {
 Result<void> rebuild_index(CatalogEditor& editor, const TableSchema& table, IndexSchema& index,
                            ExistingRows existing_rows) {
   TRY(editor.get_transaction().drop_tree(index.tree));
-  index.tree = TRY(editor.get_transaction().create_tree());
+  index.tree = TRY(create_table_tree(editor.get_context(), table.id));
   index.is_maintained = index.is_readable = true;
   return fill_index(editor.get_context(), table, index, prepare_scan(editor, table, existing_rows));
 }

@@ -174,7 +174,8 @@ Result<bool> is_named_by_stored_sql(const Catalog& catalog, const RoutineSchema&
 
 const RoutineSchema* find_same_signature(const Catalog& catalog, ObjectId namespace_id,
                                          const RoutineSchema& routine) {
-  const auto overloads = catalog.list_routines("", routine.name, {&namespace_id, 1});
+  const auto overloads =
+      catalog.list_routines(catalog.get_namespace_name(namespace_id), routine.name);
   const auto match =
       std::ranges::find(overloads, routine.list_input_types(), &RoutineSchema::list_input_types);
   return match == overloads.end() ? nullptr : *match;
@@ -190,7 +191,8 @@ Failure make_duplicate_error(const RoutineSchema& routine) {
 // null.
 Result<void> check_no_captured_call(const Catalog& catalog, ObjectId namespace_id,
                                     const RoutineSchema& routine, const RoutineSchema* old) {
-  for (const RoutineSchema* other : catalog.list_routines("", routine.name, {&namespace_id, 1})) {
+  for (const RoutineSchema* other :
+       catalog.list_routines(catalog.get_namespace_name(namespace_id), routine.name)) {
     bool competes = false;
     for (std::size_t count = 0; count <= kMaxParameterCount; ++count) {
       competes |= routine.accepts_argument_count(count) && other->accepts_argument_count(count) &&
@@ -240,7 +242,7 @@ Result<const RoutineSchema*> resolve_routine(const StatementContext& context,
 }
 
 Result<void> create_routine(CatalogEditor& editor, const ast::CreateRoutine& statement) {
-  const ObjectId namespace_id = TRY(editor.resolve_user_namespace(statement.name.schema));
+  const ObjectId namespace_id = TRY(editor.resolve_creation_namespace(statement.name.schema));
   if (statement.parameters.size() > kMaxParameterCount) {
     return make_error(ErrorCode::kTooManyArguments, "a routine can have at most {} parameters",
                       kMaxParameterCount);

@@ -116,7 +116,7 @@ Result<void> set_owner(CatalogEditor& editor, const ast::SequenceOptions::Owner&
 Result<void> set_cache_size(CatalogEditor& editor, const SequenceSchema& sequence,
                             std::int64_t size) {
   TRY(check_within("CACHE", size, {1, kRangeOf<std::int64_t>.maximum}));
-  if (size == 1) {
+  if (size == 1 && !is_temporary_id(sequence.id)) {
     editor.add_notice(ErrorCode::kSuccessfulCompletion,
                       R"(CACHE 1 orders the values of sequence "{}" across connections, with one )"
                       "commit for each value; a larger cache is faster",
@@ -186,7 +186,7 @@ Result<void> update_sequence(CatalogEditor& editor, SequenceSchema sequence,
   if (is_new || options.restart) {
     sequence.initial_value = options.restart.value_or(std::nullopt).value_or(sequence.start);
     TRY(check_within("RESTART", sequence.initial_value, bounds));
-    if (!is_new) {
+    if (!is_new && !is_temporary_id(sequence.id)) {
       editor.get_result().tasks.push_back({.kind = PostCommitTask::Kind::kEraseSequenceCounter,
                                            .counter_key = sequence.counter_key});
     }

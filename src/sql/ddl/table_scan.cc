@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "sql/ddl/catalog_editor.h"
 #include "sql/ddl/index_build.h"
 #include "sql/ddl/index_entries.h"
 #include "sql/spill/record_sorter.h"
@@ -162,14 +163,14 @@ Result<void> validate_not_null(StatementContext& context, const TableSchema& tab
   return {};
 }
 
-Result<void> replace_trees(Transaction& transaction, TableSchema& table) {
-  TRY(drop_trees(transaction, table));
+Result<void> replace_trees(StatementContext& context, TableSchema& table) {
+  TRY(drop_trees(*context.transaction, table));
   for (IndexSchema& index : table.indexes) {
-    index.tree = TRY(transaction.create_tree());
+    index.tree = TRY(create_table_tree(context, table.id));
     // An online build cannot load a tree that it did not create.
     index.is_maintained = true;
   }
-  table.overflow_tree = TRY(transaction.create_tree());
+  table.overflow_tree = TRY(create_table_tree(context, table.id));
   for (ColumnSchema& column : table.columns) {
     column.initial_value.reset();
   }
@@ -187,7 +188,7 @@ Result<void> drop_trees(Transaction& transaction, const TableSchema& table) {
 Result<void> rewrite_table(StatementContext& context, const TableSchema& old_table,
                            TableSchema& new_table, const RowConverter& convert_row) {
   context.used_trees.record_read(old_table, old_table.get_clustered_index(), /*is_unbounded=*/true);
-  TRY(replace_trees(*context.transaction, new_table));
+  TRY(replace_trees(context, new_table));
   // Secondary indexes are filled afterwards, each in its own key order.
   TableSchema bare_table = new_table;
   bare_table.indexes.resize(1);

@@ -50,7 +50,7 @@ Result<void> validate_not_null(StatementContext& context, const TableSchema& tab
                                std::uint16_t column_index, ReadMode mode);
 
 // Gives table new, empty trees, and drops those that it had.
-Result<void> replace_trees(Transaction& transaction, TableSchema& table);
+Result<void> replace_trees(StatementContext& context, TableSchema& table);
 Result<void> drop_trees(Transaction& transaction, const TableSchema& table);
 
 using RowConverter = std::function<Result<void>(std::vector<Value>&)>;

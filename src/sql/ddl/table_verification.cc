@@ -441,7 +441,7 @@ class TableVerifier {
 
 // Takes a regclass, or no argument for every table.
 Result<Value> verify_tables(StatementContext& context, std::span<const Value> arguments) {
-  const Catalog& catalog = *context.catalog;
+  const Catalog& catalog = context.catalog->get_shared_part();
   if (!is_superuser(catalog, context.role_id)) {
     return make_error(ErrorCode::kInsufficientPrivilege,
                       "permission denied: verifying a table requires a superuser");

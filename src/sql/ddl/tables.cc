@@ -19,6 +19,7 @@
 #include "sql/ddl/table_scan.h"
 #include "sql/ddl/views.h"
 #include "sql/executor/execution.h"
+#include "sql/plan/privileges.h"
 #include "sql/planner/planner.h"
 #include "sql/table/table_writer.h"
 
@@ -29,8 +30,17 @@ namespace {
 constexpr std::uint16_t kMaxColumns = 1600;
 
 // Returns a table without columns or trees.
-TableSchema make_table(CatalogEditor& editor, ObjectId id, const std::string& name) {
-  return {.id = id, .name = name, .indexes = {{.id = editor.allocate_id()}}};
+Result<TableSchema> make_table(CatalogEditor& editor, ObjectId id, const std::string& name,
+                               ast::CommitAction commit_action) {
+  using enum ast::CommitAction;
+  if (commit_action != kNone && !is_temporary_id(id)) {
+    return make_error(ErrorCode::kInvalidTableDefinition,
+                      "ON COMMIT can only be used on temporary tables");
+  }
+  if (commit_action == kDrop) TRY(editor.set_option({id}, kDropOnCommitOptionName, ""));
+  if (commit_action == kDeleteRows) TRY(editor.set_option({id}, kDeleteOnCommitOptionName, ""));
+  const ObjectId index_id = TRY(editor.allocate_part_id(id));
+  return TableSchema{.id = id, .name = name, .indexes = {{.id = index_id}}};
 }
 
 Result<void> append_columns(CatalogEditor& editor, TableSchema& table,
@@ -102,11 +112,15 @@ Result<void> create_table(CatalogEditor& editor, const ast::CreateTable& stateme
   const std::optional<ObjectId> id =
       TRY(editor.allocate_relation_id(statement.name, statement.if_not_exists));
   if (!id) return {};
-  TableSchema table = make_table(editor, *id, statement.name.name);
+  TableSchema table = TRY(make_table(editor, *id, statement.name.name, statement.commit_action));
   std::vector<TableCopier> copiers;
   copiers.reserve(statement.like_clauses.size());
   for (const ast::LikeClause& clause : statement.like_clauses) {
     copiers.push_back(TRY(TableCopier::create(editor, clause)));
+  }
+  if (is_temporary_id(*id) && (statement.partition_of || statement.partition_key)) {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      "partitioning of temporary tables is not supported");
   }
   if (statement.partition_of) {
     TRY(define_partition(editor, table, statement));
@@ -129,7 +143,7 @@ Result<void> create_table(CatalogEditor& editor, const ast::CreateTable& stateme
       table.indexes.front() = TRY(define_index(editor, table, *index));
     }
   }
-  TRY(replace_trees(editor.get_transaction(), table));
+  TRY(replace_trees(editor.get_context(), table));
   TRY(editor.put_object(table));
   TRY(add_defaults(editor, table, statement.elements.columns));
   for (const TableCopier& copier : copiers) {
@@ -145,6 +159,7 @@ Result<void> create_table_as(CatalogEditor& editor, const ast::CreateTableAs& st
   StatementContext& context = editor.get_context();
   const std::shared_ptr<const Plan> plan =
       TRY(plan_query(*statement.query, context, parameters.types));
+  TRY(check_plan_privileges(context, *plan));
   if (plan->is_modifying) {
     return make_error(ErrorCode::kFeatureNotSupported,
                       "a data-modifying statement in CREATE TABLE AS is not supported");
@@ -152,14 +167,14 @@ Result<void> create_table_as(CatalogEditor& editor, const ast::CreateTableAs& st
   const std::optional<ObjectId> id =
       TRY(editor.allocate_relation_id(statement.name, statement.if_not_exists));
   if (!id) return {};
-  TableSchema table = make_table(editor, *id, statement.name.name);
+  TableSchema table = TRY(make_table(editor, *id, statement.name.name, statement.commit_action));
   for (ColumnSchema& column : TRY(make_result_columns(*plan, statement.column_names))) {
     const plan::Collation collation =
         binder::derive_column_collation(plan->query.outputs[table.columns.size()]);
     TRY(add_bare_column(editor.get_catalog(), table, std::move(column)));
     TRY(set_collation(editor, table, table.columns.back(), collation == plan::Collation::kC));
   }
-  TRY(replace_trees(editor.get_transaction(), table));
+  TRY(replace_trees(editor.get_context(), table));
   if (!statement.skips_data) {
     TRY(update_published_table(editor, table));
     editor.get_result().row_count =

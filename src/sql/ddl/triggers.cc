@@ -73,7 +73,7 @@ Result<void> create_trigger(CatalogEditor& editor, const ast::CreateTrigger& sta
                       routine->name);
   }
   trigger.routine_id = routine->id;
-  trigger.id = editor.allocate_id();
+  trigger.id = TRY(editor.allocate_part_id(table.id));
   const auto old = std::ranges::find(table.triggers, trigger.name, &TriggerSchema::name);
   if (statement.replaces && old != table.triggers.end() && !old->is_constraint &&
       old->inherited_id == 0) {

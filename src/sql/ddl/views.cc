@@ -206,11 +206,17 @@ Result<void> create_view(CatalogEditor& editor, const ast::CreateView& statement
             ? get_column_id_limit(editor.get_catalog(), id)
             : limits.column_id_limits[limit - limits.dependencies.begin()]);
   }
-  const ObjectId namespace_id = TRY(editor.resolve_user_namespace(statement.name.schema));
+  ast::QualifiedName name = statement.name;
+  if (name.schema.empty() && std::ranges::any_of(view.dependencies, is_temporary_id)) {
+    editor.add_notice(ErrorCode::kSuccessfulCompletion, R"(view "{}" will be a temporary view)",
+                      name.name);
+    name.schema = kTemporaryNamespace;
+  }
+  const ObjectId namespace_id = TRY(editor.resolve_creation_namespace(name.schema));
   const std::optional<Relation> existing =
       editor.get_catalog().find_relation("", view.name, {&namespace_id, 1});
   if (!existing || !statement.replaces) {
-    view.id = TRY(editor.allocate_relation_id(statement.name)).value();
+    view.id = TRY(editor.allocate_relation_id(name)).value();
   } else if (const auto* old_view = get_relation_as<ViewSchema>(*existing)) {
     TRY(check_replacement(editor.get_catalog(), *old_view, view));
     view.id = old_view->id;

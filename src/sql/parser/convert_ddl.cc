@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/catalog/namespace.h"
 #include "sql/parser/convert_partition.h"
 #include "sql/parser/keywords.h"
 
@@ -45,8 +46,27 @@ Result<bool> convert_boolean_parameter(DefElem option) {
 
 Result<ast::QualifiedName> convert_new_name(const RangeVar& relation) {
   // An UNLOGGED table is accepted: it is simply more durable than was asked for.
-  TRY(reject_unsupported({{relation.relpersistence == 't', "a temporary object"}}));
-  return convert_table_name(relation);
+  ast::QualifiedName name = TRY(convert_table_name(relation));
+  if (relation.relpersistence != 't') return name;
+  if (!name.schema.empty() && name.schema != kTemporaryNamespace) {
+    return make_error(ErrorCode::kInvalidTableDefinition,
+                      "cannot create temporary relation in non-temporary schema");
+  }
+  name.schema = kTemporaryNamespace;
+  return name;
+}
+
+ast::CommitAction convert_commit_action(OnCommitAction action) {
+  switch (action) {
+    case ONCOMMIT_NOOP:
+      return ast::CommitAction::kNone;
+    case ONCOMMIT_PRESERVE_ROWS:
+      return ast::CommitAction::kPreserveRows;
+    case ONCOMMIT_DELETE_ROWS:
+      return ast::CommitAction::kDeleteRows;
+    case ONCOMMIT_DROP:
+      return ast::CommitAction::kDrop;
+  }
 }
 
 Result<ast::LikeClause> convert_like_clause(const TableLikeClause& clause, std::size_t position) {
@@ -65,12 +85,12 @@ Result<ast::DdlStatement> convert_create_table(const CreateStmt& statement) {
   TRY(reject_unsupported(
       {{statement.inhRelations != nullptr && statement.partbound == nullptr, "table inheritance"},
        {statement.ofTypename != nullptr, "a typed table"},
-       {statement.oncommit != ONCOMMIT_NOOP, "ON COMMIT"},
        {statement.tablespacename != nullptr, "TABLESPACE"},
        {statement.accessMethod != nullptr, "a table access method"}}));
   TRY(check_storage_parameters(statement.options));
   ast::CreateTable result{.name = TRY(convert_new_name(*statement.relation)),
-                          .if_not_exists = statement.if_not_exists};
+                          .if_not_exists = statement.if_not_exists,
+                          .commit_action = convert_commit_action(statement.oncommit)};
   TRY(convert_partition_clauses(statement, result));
   for (const Node* element : get_elements(statement.tableElts)) {
     if (get_tag(element) == T_ColumnDef) {
@@ -90,16 +110,25 @@ Result<ast::DdlStatement> convert_create_table_as(const CreateTableAsStmt& state
   const IntoClause& target = *statement.into;
   TRY(reject_unsupported({{statement.objtype != OBJECT_TABLE, "a materialized view"},
                           {get_tag(statement.query) != T_SelectStmt, "CREATE TABLE AS EXECUTE"},
-                          {target.onCommit != ONCOMMIT_NOOP, "ON COMMIT"},
                           {target.tableSpaceName != nullptr, "TABLESPACE"},
                           {target.accessMethod != nullptr, "a table access method"}}));
   TRY(check_storage_parameters(target.options));
-  return ast::DdlStatement{ast::CreateTableAs{.name = TRY(convert_new_name(*target.rel)),
-                                              .if_not_exists = statement.if_not_exists,
-                                              .column_names = convert_strings(target.colNames),
-                                              .query = TRY(convert_query(statement.query)),
-                                              .skips_data = target.skipData},
-                           "CREATE TABLE AS"};
+  return ast::DdlStatement{
+      ast::CreateTableAs{.name = TRY(convert_new_name(*target.rel)),
+                         .if_not_exists = statement.if_not_exists,
+                         .column_names = convert_strings(target.colNames),
+                         .query = TRY(convert_query(statement.query)),
+                         .skips_data = target.skipData,
+                         .commit_action = convert_commit_action(target.onCommit)},
+      "CREATE TABLE AS"};
+}
+
+Result<ast::DdlStatement> convert_select_into(SelectStmt query) {
+  IntoClause* const target = std::exchange(query.intoClause, nullptr);
+  return convert_create_table_as({.type = T_CreateTableAsStmt,
+                                  .query = reinterpret_cast<Node*>(&query),
+                                  .into = target,
+                                  .objtype = OBJECT_TABLE});
 }
 
 Result<ast::DdlStatement> convert_create_index(const IndexStmt& statement) {
@@ -479,6 +508,8 @@ Result<std::optional<ast::DdlStatement>> convert_ddl_statement(const Node* node,
       return convert_create_table(cast_node<CreateStmt>(node));
     case T_CreateTableAsStmt:
       return convert_create_table_as(cast_node<CreateTableAsStmt>(node));
+    case T_SelectStmt:
+      return convert_select_into(cast_node<SelectStmt>(node));
     case T_IndexStmt:
       return convert_create_index(cast_node<IndexStmt>(node));
     case T_ReindexStmt:

@@ -124,7 +124,6 @@ Result<OptionalStatement> convert_creation(const CreateFunctionStmt& statement) 
   ast::CreateRoutine routine{.name = TRY(convert_qualified_name(statement.funcname)),
                              .replaces = statement.replace,
                              .is_procedure = statement.is_procedure};
-  TRY(reject_unsupported({{routine.name.schema == "pg_temp", "a temporary object"}}));
   routine.options = TRY(convert_options(statement.options));
   TRY(convert_body(statement, routine));
   for (const auto* node : get_elements<FunctionParameter>(statement.parameters)) {

@@ -127,6 +127,8 @@ struct PartitionOf {
   PartitionBound bound;
 };
 
+enum class CommitAction : std::uint8_t { kNone, kPreserveRows, kDeleteRows, kDrop };
+
 struct CreateTable {
   QualifiedName name;
   bool if_not_exists = false;
@@ -135,6 +137,7 @@ struct CreateTable {
   std::optional<PartitionKey> partition_key;
   // If set, the columns of elements have no types, and add options to the inherited ones.
   std::optional<PartitionOf> partition_of;
+  CommitAction commit_action = CommitAction::kNone;
 };
 
 struct CreateTableAs {
@@ -143,6 +146,7 @@ struct CreateTableAs {
   std::vector<std::string> column_names;
   QueryPointer query;
   bool skips_data = false;
+  CommitAction commit_action = CommitAction::kNone;
 };
 
 struct CreateIndex {

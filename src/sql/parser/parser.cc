@@ -61,7 +61,9 @@ Result<ast::Statement> convert_statement(const RawStmt& raw, std::string_view te
   statement.offset = raw.stmt_location;
   // The length of a final statement without a semicolon is reported as 0.
   statement.length = raw.stmt_len == 0 ? text.size() - statement.offset : raw.stmt_len;
-  switch (get_tag(raw.stmt)) {
+  const bool is_select_into =
+      get_tag(raw.stmt) == T_SelectStmt && cast_node<SelectStmt>(raw.stmt).intoClause != nullptr;
+  switch (is_select_into ? T_CreateTableAsStmt : get_tag(raw.stmt)) {
     case T_SelectStmt:
     case T_InsertStmt:
     case T_UpdateStmt:

@@ -62,6 +62,12 @@ bool is_superuser(const Catalog& catalog, ObjectId role_id) {
   return role != nullptr && role->is_superuser;
 }
 
+bool is_temporary_owner(const Catalog& catalog, ObjectId role_id, ObjectId object_id) {
+  if (!is_temporary_id(object_id)) return false;
+  const ObjectOption* owner = catalog.find_option({object_id}, kOwnerOptionName);
+  return owner != nullptr && owner->value == std::to_string(role_id);
+}
+
 bool is_granted_to_public(const Catalog& catalog, Grant grant) {
   if (grant.relation_id < kFirstUserObjectId) return grant.privilege == Privilege::kSelect;
   if (const auto* routine = catalog.find_object<RoutineSchema>(grant.relation_id))
@@ -70,7 +76,8 @@ bool is_granted_to_public(const Catalog& catalog, Grant grant) {
 }
 
 bool has_privilege(const Catalog& catalog, ObjectId role_id, Grant grant) {
-  if (is_superuser(catalog, role_id)) return true;
+  if (is_superuser(catalog, role_id) || is_temporary_owner(catalog, role_id, grant.relation_id))
+    return true;
   // The open sessions of a dropped role lose even the privileges of PUBLIC.
   const auto* role = catalog.find_object<RoleSchema>(role_id);
   return role != nullptr && (has_grant(role, grant) || is_granted_to_public(catalog, grant));

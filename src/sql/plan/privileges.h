@@ -15,6 +15,8 @@
 namespace quorate {
 
 [[nodiscard]] bool is_superuser(const Catalog& catalog, ObjectId role_id);
+// Returns whether the role, as one that is not a superuser, has created the temporary object.
+[[nodiscard]] bool is_temporary_owner(const Catalog& catalog, ObjectId role_id, ObjectId object_id);
 [[nodiscard]] bool is_granted_to_public(const Catalog& catalog, Grant grant);
 
 [[nodiscard]] bool has_privilege(const Catalog& catalog, ObjectId role_id, Grant grant);

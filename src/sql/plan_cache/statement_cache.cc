@@ -207,6 +207,8 @@ const ast::Query* ParsedStatement::find_parameterized_table_query() const {
 Result<StatementEffect> ParsedStatement::resolve_effect(
     StatementContext& context, const std::shared_ptr<const Catalog>& catalog) {
   if (effect_ != StatementEffect::kRead) return effect_;
+  // The change count does not identify temporary objects.
+  if (catalog->has_temporary_objects()) return get_plan_effect(*TRY(get_plan(context, catalog)));
   SearchPath search_path = context.get_session_search_path();
   if (!resolved_effect_ || resolved_effect_->catalog_change_count != catalog->get_change_count() ||
       resolved_effect_->search_path != search_path) [[unlikely]] {

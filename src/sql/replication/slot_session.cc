@@ -81,7 +81,7 @@ Result<std::vector<ObjectId>> list_published_versions(SessionContext& context,
 }
 
 void warn_of_unpublished_table(SessionContext& context) {
-  for (const TableSchema* table : context.catalog->list_objects<TableSchema>()) {
+  for (const TableSchema* table : context.catalog->get_shared_part().list_objects<TableSchema>()) {
     if (table->published_table_id != 0) continue;
     context.add_warning(ErrorCode::kWarning,
                         fmt::format(R"(test_decoding shows only the tables of publications, and )"

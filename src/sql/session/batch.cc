@@ -170,7 +170,7 @@ Result<void> Batch::execute_steps(std::size_t begin, std::size_t end) {
     start_statement_timer();
     TRY(execute_step(step_index));
     if (session_.transactions.is_interactive()) {
-      session_.context.runner->release_unused_turn(*session_.context.transaction);
+      session_.context.runner->release_unused_turn(session_.context.get_shared_transaction());
     }
     if (session_.context.transaction_state.execution.has_new_lock) [[unlikely]] {
       TRY(session_.transactions.handle_new_lock());

@@ -43,6 +43,7 @@ Result<std::vector<ObjectId>> resolve_table_ids(const ast::LockTables& statement
     if (table == nullptr)
       return make_error(ErrorCode::kWrongObjectType, R"("{}" is not a table)", name.name);
     TRY(check_lock_privilege(context, table->id, statement.mode));
+    if (is_temporary_id(table->id)) continue;
     for (const TableSchema* member : list_table_hierarchy(*context.catalog, *table)) {
       if (member == table || !name.is_only) ids.push_back(member->id);
     }

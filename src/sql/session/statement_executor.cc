@@ -125,6 +125,12 @@ Result<bool> StatementExecutor::try_defer_portal(Portal& portal, bool may_change
   }
   TRY(check_plan_privileges(context_, plan));
   const std::vector<const TableSchema*> tables = list_scanned_tables(plan);
+  // Temporary trees have no snapshots.
+  if (context_.catalog->has_temporary_objects() &&
+      (plan.calls_stable_routine || scans_virtual_table(plan) || plan.calls_volatile_routine ||
+       std::ranges::any_of(tables, is_temporary_id, &TableSchema::id))) {
+    return false;
+  }
   const ExecutionState& execution = context_.transaction_state.execution;
   PortalSnapshot snapshot;
   if (transactions_.renews_snapshot() ||

@@ -63,6 +63,7 @@ class StatementExecutor {
                                 absl::FunctionRef<Result<void>()> read);
   Result<CommandTag> execute_copy(const ast::CopyStatement& statement, const Portal& portal);
   Result<std::uint64_t> execute_copy_in(const ast::CopyStatement& statement, const Portal& portal);
+  Result<void> drop_all_temporary_objects(std::string_view command);
   Result<void> prepare_write(std::string_view command, StatementKind kind = StatementKind::kWrite);
 
   Result<CommandTag> execute_utility(const ast::DdlStatement& statement, Portal& portal);

@@ -12,8 +12,10 @@
 #include "sql/catalog/system_trees.h"
 #include "sql/context/notification_listener.h"
 #include "sql/context/replaced_counters.h"
+#include "sql/context/temporary_objects.h"
 #include "sql/ddl/post_commit.h"
 #include "sql/ddl/schema_proposal.h"
+#include "sql/ddl/temporary_definitions.h"
 #include "sql/foreign_key/after_triggers.h"
 #include "sql/foreign_key/referential_actions.h"
 #include "sql/plan_cache/plan_properties.h"
@@ -175,7 +177,7 @@ Result<void> TransactionController::take_snapshot(bool is_strong) {
 Result<void> TransactionController::begin_statement(StatementKind kind, bool is_repeatable) {
   TRY(acquire_snapshot());
   if (context_.row_waiter != nullptr)
-    WaitingStatement::announce_statement(*context_.transaction, is_repeatable);
+    WaitingStatement::announce_statement(context_.get_shared_transaction(), is_repeatable);
   // The caller rejects the write, which must not end the renewal of snapshots.
   if (context_.settings.is_read_only()) kind = StatementKind::kRead;
   TRY(renew_snapshot(kind));
@@ -213,7 +215,7 @@ Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(PreparedS
   } else if (std::exchange(state_.execution.has_postponed_turn, false) ||
              (plan->kind == StatementKind::kLocking && is_interactive() &&
               skips_locked_rows(*plan->plan))) {
-    TRY(context_.runner->reserve_search(*context_.transaction, plan->fingerprint));
+    TRY(context_.runner->reserve_search(context_.get_shared_transaction(), plan->fingerprint));
     context_.used_trees.retain_snapshot(*context_.transaction);
     if (!TRY(context_.transaction->advance_snapshot(may_move_snapshot())))
       context_.get_locks().record_outdated_search();
@@ -231,7 +233,7 @@ Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(PreparedS
   if (is_interactive()) {
     const bool takes_named_locks = plan->kind == StatementKind::kLocking &&
                                    (skips_locked_rows(*plan->plan) || has_nowait_lock(*plan->plan));
-    TRY(context_.runner->begin_query(*context_.transaction, plan->fingerprint,
+    TRY(context_.runner->begin_query(context_.get_shared_transaction(), plan->fingerprint,
                                      /*may_wait=*/!takes_named_locks));
   }
   TRY(record_plan(*plan->plan));
@@ -297,7 +299,7 @@ Result<void> TransactionController::renew_snapshot(StatementKind kind) {
 }
 
 Result<void> TransactionController::load_snapshot_catalog() {
-  Transaction& transaction = *context_.transaction;
+  Transaction& transaction = context_.get_shared_transaction();
   if (transaction.get_schema_version() == state_.execution.snapshot_schema_version) return {};
   const std::shared_ptr<const Catalog> old_catalog = context_.get_catalog();
   TRY(attach_transaction(transaction));
@@ -370,7 +372,7 @@ Result<void> TransactionController::refresh_catalog() {
     if (transaction->get_schema_version() == state_.execution.snapshot_schema_version) return {};
     return begin_statement(StatementKind::kRead);
   }
-  context_.set_catalog(TRY(context_.shared.catalogs.get_catalog(*transaction)));
+  TRY(context_.load_catalog(*transaction));
   record_seen_catalog(context_);
   return {};
 }
@@ -424,8 +426,9 @@ Result<void> TransactionController::run_one_shot(absl::FunctionRef<Result<void>(
 
 void TransactionController::apply_schema_change(DdlResult result) {
   // A schema change conflicts by page, so turns could not prevent its loss.
-  if (context_.row_waiter != nullptr) context_.row_waiter->stop_requests();
   context_.set_catalog(std::move(result.catalog));
+  if (context_.row_waiter != nullptr && context_.has_changed_shared_catalog())
+    context_.row_waiter->stop_requests();
   std::ranges::copy(result.unlocked_table_ids,
                     std::back_inserter(state_.execution.unlocked_table_ids));
   state_.execution.post_commit_tasks.insert(state_.execution.post_commit_tasks.end(),
@@ -570,8 +573,8 @@ TransactionOptions TransactionController::get_options() const {
 }
 
 Result<void> TransactionController::attach_transaction(Transaction& transaction) {
-  context_.transaction = &transaction;
-  context_.set_catalog(TRY(context_.shared.catalogs.get_catalog(transaction)));
+  context_.set_transaction(&transaction);
+  TRY(context_.load_catalog(transaction));
   record_seen_catalog(context_);
   state_.execution.snapshot_catalog = context_.get_catalog();
   state_.execution.snapshot_schema_version = transaction.get_schema_version();
@@ -585,7 +588,7 @@ void TransactionController::detach_transaction() {
   context_.written_rows.clear();
   context_.changes.state = {};
   context_.used_trees.clear();
-  context_.transaction = nullptr;
+  context_.set_transaction(nullptr);
 }
 
 Result<void> TransactionController::check_deferred_constraints(bool is_commit) {
@@ -606,6 +609,10 @@ Result<void> TransactionController::prepare_commit() {
   }
   TRY(state_.sequence_log.check_assignments_are_repeated(*context_.catalog));
   TRY(check_deferred_constraints(/*is_commit=*/true));
+  if (context_.get_catalog() != state_.execution.snapshot_catalog) {
+    context_.set_catalog(
+        TRY(drop_temporary_objects(context_, context_.get_catalog(), /*is_commit=*/true)));
+  }
   TRY(exclude_open_writes(context_));
   const ExecutionState& execution = state_.execution;
   const bool is_replay = execution.kind == ExecutionKind::kReplay;
@@ -616,7 +623,8 @@ Result<void> TransactionController::prepare_commit() {
   if (!is_replay) {
     TRY(record_rewound_counters(context_));
     TRY(cover_concurrent_writes(context_,
-                                {*execution.snapshot_catalog, context_.get_catalog(),
+                                {execution.snapshot_catalog->get_shared_part(),
+                                 Catalog::get_shared_part(context_.get_catalog()),
                                  execution.unlocked_table_ids, is_interactive()},
                                 context_.shared.transaction_manager, *context_.independent_runner,
                                 state_.proposal_ids));
@@ -752,6 +760,9 @@ void TransactionController::end_transaction(bool is_committed) {
     if (state_.execution.snapshot_catalog)
       context_.restore_catalog(state_.execution.snapshot_catalog);
   }
+  if (context_.temporary_objects) [[unlikely]] {
+    end_temporary_changes(is_committed);
+  }
   context_.sequences.end_transaction();
   // Each transaction has its own seed, so that a re-execution only has to reset the counter.
   ++context_.evaluation.random.seed_low;
@@ -760,6 +771,23 @@ void TransactionController::end_transaction(bool is_committed) {
   inherited_modes_.modes.clear();
   undo_log_.clear_savepoints();
   state_ = {};
+}
+
+void TransactionController::end_temporary_changes(bool is_committed) {
+  TemporaryObjects& objects = *context_.temporary_objects;
+  const std::shared_ptr<const Catalog>& old_catalog = state_.execution.snapshot_catalog;
+  if (is_committed && old_catalog && old_catalog != context_.get_catalog())
+    objects.commit_catalog(context_.get_catalog());
+  objects.end_transaction(is_committed);
+  if (!objects.has_committed_objects()) discard_temporary_objects();
+}
+
+void TransactionController::discard_temporary_objects() {
+  CHECK(!has_snapshot());
+  context_.temporary_objects.reset();
+  context_.set_catalog(Catalog::get_shared_part(context_.get_catalog()));
+  // Their ids are used again.
+  context_.sequences.forget_missing_sequences();
 }
 
 }  // namespace quorate

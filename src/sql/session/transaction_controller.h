@@ -96,6 +96,8 @@ class TransactionController {
                             ExecutionKind kind = ExecutionKind::kOneShot);
 
   void apply_schema_change(DdlResult result);
+  // Drops them outside any transaction, so no rollback restores them. Requires no snapshot.
+  void discard_temporary_objects();
 
   Result<void> begin_block(const ast::BeginTransaction& statement);
   // Returns whether the transaction committed.
@@ -155,6 +157,7 @@ class TransactionController {
   // Discards the writes of an interactive transaction.
   void discard_transaction();
   void end_transaction(bool is_committed);
+  void end_temporary_changes(bool is_committed);
 
   SessionContext& context_;
   PortalSet& portals_;

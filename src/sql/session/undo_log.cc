@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "sql/context/notification_listener.h"
+#include "sql/context/temporary_objects.h"
 #include "txn/waiting/row_waiter.h"
 
 namespace quorate {
@@ -38,6 +39,23 @@ struct WriteEntry {
   SavepointId savepoint_id{};
   std::size_t row_count = 0;
   ChangeBuffer::State changes;
+};
+
+// The definitions of temporary objects are part of the catalog.
+struct TemporaryEntry {
+  void save_state(SessionParts parts) {
+    const auto& objects = parts.context.temporary_objects;
+    write_count = objects ? objects->get_trees().get_write_count() : 0;
+  }
+  void roll_back(SessionParts parts) const {
+    if (const auto& objects = parts.context.temporary_objects)
+      objects->get_trees().roll_back_to(write_count);
+  }
+  static void reset_execution(SessionParts parts) {
+    if (const auto& objects = parts.context.temporary_objects) objects->reset_execution();
+  }
+
+  std::size_t write_count = 0;
 };
 
 struct SettingEntry {
@@ -168,8 +186,8 @@ struct UndoLog::Mark {
 
   std::string name;
   // In the order of undoing. Portals come first, because their cursors read the writes.
-  std::tuple<PortalEntry, WriteEntry, SettingEntry, SchemaEntry, ConstraintEntry, LockEntry,
-             NotificationEntry, GeneratorEntry, StatusEntry, RequestEntry>
+  std::tuple<PortalEntry, WriteEntry, TemporaryEntry, SettingEntry, SchemaEntry, ConstraintEntry,
+             LockEntry, NotificationEntry, GeneratorEntry, StatusEntry, RequestEntry>
       entries;
 };
 

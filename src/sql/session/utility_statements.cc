@@ -7,6 +7,7 @@
 #include "sql/context/notification_listener.h"
 #include "sql/context/replaced_counters.h"
 #include "sql/ddl/drop.h"
+#include "sql/ddl/temporary_definitions.h"
 #include "sql/evaluator/row_expression.h"
 #include "sql/foreign_key/after_triggers.h"
 #include "sql/foreign_key/referential_actions.h"
@@ -230,6 +231,8 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::Discard& statem
     case ast::Discard::Kind::kPlans:
       return CommandTag{"DISCARD PLANS"};
     case ast::Discard::Kind::kTemporary:
+      if (context_.get_catalog()->has_temporary_objects())
+        TRY(drop_all_temporary_objects("DISCARD TEMP"));
       return CommandTag{"DISCARD TEMP"};
     case ast::Discard::Kind::kSequences:
       context_.sequences.discard_values();
@@ -254,7 +257,24 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::Discard& statem
   if (SessionLocks* locks = context_.find_locks()) locks->release_session_locks();
   if (context_.listener) context_.listener->remove_all_channels();
   portals_.close_named_portals();
+  if (context_.temporary_objects) {
+    // Only a portal that has started at its Bind can have taken a snapshot.
+    if (transactions_.has_snapshot()) {
+      TRY(drop_all_temporary_objects("DISCARD ALL"));
+    } else {
+      transactions_.discard_temporary_objects();
+    }
+  }
   return CommandTag{"DISCARD ALL"};
+}
+
+Result<void> StatementExecutor::drop_all_temporary_objects(std::string_view command) {
+  TRY(prepare_write(command));
+  std::shared_ptr<const Catalog> catalog =
+      TRY(drop_temporary_objects(context_, context_.get_catalog(), /*is_commit=*/false));
+  TRY(check_no_table_in_use(context_, *catalog));
+  context_.set_catalog(std::move(catalog));
+  return {};
 }
 
 Result<CommandTag> StatementExecutor::execute_utility(const ast::DeclareCursor& statement,

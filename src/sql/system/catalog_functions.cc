@@ -63,7 +63,9 @@ Result<Value> evaluate_collation_is_visible(StatementContext& context, Arguments
 
 Result<Value> evaluate_relation_is_publishable(StatementContext& context, Arguments arguments) {
   const auto relation = find_relation(context, arguments[0]);
-  return relation ? make_value(relation->kind == RelationKind::kTable) : Value();
+  return relation
+             ? make_value(relation->kind == RelationKind::kTable && !is_temporary_id(relation->id))
+             : Value();
 }
 
 Result<Value> evaluate_type_is_visible(StatementContext& context, Arguments arguments) {
@@ -301,7 +303,7 @@ Result<Value> evaluate_has_function_privilege(StatementContext& context, Argumen
                             : is_granted_to_public(catalog, grant));
 }
 
-// The arguments are a database and a list of privileges. Every role has only CONNECT.
+// The arguments are a database and a list of privileges. Only superusers have CREATE.
 Result<Value> evaluate_has_database_privilege(StatementContext& context, Arguments arguments) {
   if (arguments[0].get_string() != context.database_name) {
     return make_error(ErrorCode::kInvalidCatalogName, R"(database "{}" does not exist)",
@@ -311,7 +313,7 @@ Result<Value> evaluate_has_database_privilege(StatementContext& context, Argumen
   for (const std::string& name : TRY(split_identifiers(arguments[1].get_string(), ','))) {
     if (name != "connect" && name != "create" && name != "temp" && name != "temporary")
       return make_unknown_privilege_error(name);
-    has_any |= name == "connect";
+    has_any |= name != "create";
   }
   return make_value(has_any);
 }

@@ -139,6 +139,7 @@ std::vector<NamedObject> list_collations(const StatementContext& /*context*/) {
 std::vector<NamespaceEntry> list_namespaces(const StatementContext& context) {
   std::vector<NamespaceEntry> entries;
   for (const NamespaceEntry& entry : kBuiltInNamespaces) {
+    if (entry.id == kTemporaryNamespaceId && !context.catalog->has_temporary_objects()) continue;
     if (context.catalog->find_namespace(entry.name)) entries.push_back(entry);
   }
   for (const NamespaceSchema* schema : list_schemas<NamespaceSchema>(context)) {

@@ -43,6 +43,7 @@ void add_relation_views(SystemObjects& objects) {
                           {{"table_schema", kName, &RelationEntry::namespace_name},
                            {"table_name", kName, &RelationEntry::name},
                            {"table_type", kVarchar, [](const RelationEntry& relation) {
+                              if (is_temporary_id(relation.id)) return "LOCAL TEMPORARY";
                               return relation.table ? "BASE TABLE" : "VIEW";
                             }}});
   add_view<const ViewSchema*>(objects, 13003, "views", "table_catalog", list_schemas<ViewSchema>,

@@ -76,7 +76,8 @@ void add_pg_class(SystemObjects& objects) {
                  (item.table->indexes.size() > 1 || item.table->get_clustered_index().is_unique());
         }},
        {"relisshared", kBool, false},
-       {"relpersistence", kChar, 'p'},
+       {"relpersistence", kChar,
+        [](const Item& item) { return is_temporary_id(item.id) ? 't' : 'p'; }},
        {"relkind", kChar, get_relation_kind_code},
        {"relnatts", kInt2, count_attributes},
        {"relchecks", kInt2,

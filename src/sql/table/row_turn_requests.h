@@ -10,7 +10,7 @@ namespace quorate {
 inline void request_row_turn(StatementContext& context, const TableSchema& table,
                              const IndexSchema& index, std::string_view key, RowMode mode,
                              RowRequestKind kind = RowRequestKind::kHeld) {
-  if (context.row_waiter != nullptr) [[unlikely]] {
+  if (context.row_waiter != nullptr && !is_temporary_id(table.id)) [[unlikely]] {
     context.row_waiter->request_row(table.id, index.tree, key, mode, kind);
   }
 }

@@ -17,11 +17,15 @@ async function runTest() {
 
   await Author.create({ name: "Ada", Books: [{ price: 9.5 }] }, { include: Book });
   await assert.rejects(Author.create({ name: "Ada" }), { name: "SequelizeUniqueConstraintError" });
+  for (const isExpectedNew of [true, false]) {
+    const [, isNew] = await Author.findOrCreate({ where: { name: "Grace" } });
+    assert.equal(isNew, isExpectedNew);
+  }
   await sequelize.transaction(async (transaction) => {
     const book = await Book.findOne({ transaction, lock: true, skipLocked: true });
     await book.increment("price", { transaction });
   });
-  assert.equal((await Author.findOne({ include: Book })).Books[0].price, "10.50");
+  assert.equal((await Author.findOne({ where: { name: "Ada" }, include: Book })).Books[0].price, "10.50");
   await sequelize.dropSchema(schema);
   await sequelize.close();
   console.log("passed");

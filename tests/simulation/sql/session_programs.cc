@@ -61,12 +61,36 @@ Result<void> take_ticket(SqlClient& client, const SqlDataset& /*dataset*/) {
   });
 }
 
+// A transfer passes through a temporary table, which must hold its rows exactly if it has
+// committed.
+Result<void> stage_transfer(SqlClient& client, const SqlDataset& dataset) {
+  const std::size_t source = client.random.draw_index(dataset.account_count - 1);
+  const bool creates_in_block = client.random.draw_bool(0.3);
+  constexpr const char* kCreate = "CREATE TEMP TABLE staged (id int PRIMARY KEY, amount int)";
+  TRY(client.query(client.random.draw_one_of({"DISCARD TEMP", "DROP TABLE IF EXISTS staged"})));
+  if (!creates_in_block) TRY(client.query(kCreate));
+  Result<void> result = client.run_transaction([&]() -> Result<void> {
+    if (creates_in_block) TRY(client.write(kCreate));
+    TRY(client.write(fmt::format("INSERT INTO staged VALUES ({0}, -1), ({0} + 1, 1)", source)));
+    TRY(
+        client.write("UPDATE accounts SET balance = balance + amount FROM staged "
+                     "WHERE accounts.id = staged.id"));
+    return client.write("SELECT 'account ' || id, amount FROM staged");
+  });
+  if (!result && result.error()->code != ErrorCode::kSerializationFailure) return result;
+  TRY(client.query("CREATE TEMP TABLE IF NOT EXISTS staged ()"));
+  const std::string row_count = TRY(client.query("SELECT count(*) FROM staged")).at(0);
+  CHECK(row_count == (client.has_committed() ? "2" : "0"), "{} rows are staged", row_count);
+  return result;
+}
+
 }  // namespace
 
 std::span<const SqlProgram> get_session_programs() {
   static constexpr std::array kPrograms = {
       SqlProgram{"announce_number", announce_number, 1},
       SqlProgram{"listen_to_numbers", listen_to_numbers, 0.5, "57P01"},
+      SqlProgram{"stage_transfer", stage_transfer, 1, "23514"},
       SqlProgram{"take_ticket", take_ticket, 0.5, "57P01"}};
   return kPrograms;
 }

@@ -205,7 +205,7 @@ TEST_F(SchemaChangeTest, DropLeavesOnlyTheCatalogHeaderAndTheLocale) {
 TEST_F(SchemaChangeTest, UnsupportedStatementsNameTheirFeature) {
   for (const auto& [sql, feature] : std::vector<std::pair<std::string, std::string>>{
            {"create or replace rule r as on insert to t do nothing", "CREATE OR REPLACE RULE"},
-           {"CREATE TEMP TABLE t ()", "temporary"},
+           {"CREATE TEMP TABLE t (a int) PARTITION BY LIST (a)", "temporary"},
            {"CREATE TABLE t (a int UNIQUE DEFERRABLE)", "deferrable"},
            {"CLUSTER items", "CLUSTER"}}) {
     EXPECT_THAT(session_.execute_query(sql), has_responses("ERROR 0A000")) << sql;

@@ -100,7 +100,7 @@ SELECT name COLLATE "en_US" FROM t;
 SELECT make_date(year => 2024, month => 1, day => 1);
 SELECT concat(VARIADIC ARRAY['a']);
 SELECT xmlelement(name a);
-SELECT * INTO other FROM t;
+SELECT * INTO other FROM t UNION TABLE t;
 SELECT * FROM t TABLESAMPLE SYSTEM (10);
 SELECT id FROM t ORDER BY id USING <;
 SELECT id FROM t ORDER BY id FETCH FIRST 1 ROW WITH TIES;

@@ -1,0 +1,131 @@
+#include "sql/ddl/temporary_definitions.h"
+
+#include <algorithm>
+#include <map>
+#include <ranges>
+
+#include "sql/ddl/dependencies.h"
+#include "sql/ddl/drop.h"
+
+namespace quorate {
+namespace {
+
+template <typename... Bodies>
+bool has_any_body(const ast::DdlStatement& statement) {
+  return (std::holds_alternative<Bodies>(statement.body) || ...);
+}
+
+Failure make_unsupported_error(std::string_view feature) {
+  return make_error(ErrorCode::kFeatureNotSupported, "{} is not supported", feature);
+}
+
+Result<void> check_temporary_object(const Catalog& catalog, const CatalogObject& object) {
+  if (std::holds_alternative<TypeSchema>(object)) return make_unsupported_error("a temporary type");
+  // Such a routine runs as the superuser.
+  if (const auto* routine = std::get_if<RoutineSchema>(&object);
+      routine != nullptr && routine->is_security_definer &&
+      catalog.find_option({routine->id}, kOwnerOptionName) != nullptr) {
+    return make_error(ErrorCode::kInsufficientPrivilege,
+                      "permission denied: SECURITY DEFINER requires a superuser");
+  }
+  const auto* table = std::get_if<TableSchema>(&object);
+  if (table == nullptr) return {};
+  if (table->partitioned_table_id != 0)
+    return make_unsupported_error("partitioning of temporary tables");
+  const auto deletes_rows = [&](ObjectId id) {
+    return catalog.find_option({id}, kDeleteOnCommitOptionName) != nullptr;
+  };
+  if (deletes_rows(table->id) ||
+      std::ranges::none_of(table->foreign_keys, deletes_rows, &ForeignKey::parent_table_id)) {
+    return {};
+  }
+  return make_unsupported_error("a foreign key of which only the parent has ON COMMIT DELETE ROWS");
+}
+
+Result<void> check_shared_object(const Catalog& catalog, const CatalogObject& object) {
+  if (std::ranges::none_of(TRY(list_referenced_ids(catalog, object)), is_temporary_id)) return {};
+  if (std::holds_alternative<RoleSchema>(object))
+    return make_unsupported_error("a privilege on a temporary object");
+  if (std::holds_alternative<ViewSchema>(object)) {
+    return make_error(ErrorCode::kInvalidTableDefinition,
+                      "cannot create temporary relation in non-temporary schema");
+  }
+  return make_error(
+      std::holds_alternative<PublicationSchema>(object) ? ErrorCode::kInvalidParameterValue
+                                                        : ErrorCode::kFeatureNotSupported,
+      R"(permanent object "{}" cannot depend on a temporary object)", get_object_name(object));
+}
+
+// Returns whether stored SQL that names the shared object id has the same meaning in both catalogs.
+bool has_same_interface(const Catalog& old_catalog, const Catalog& catalog, ObjectId id) {
+  const CatalogObject* const old_object = old_catalog.find_any_object(id);
+  const CatalogObject* const object = catalog.find_any_object(id);
+  if (old_object == object || old_object == nullptr) return true;
+  if (object == nullptr || get_object_name(*old_object) != get_object_name(*object)) return false;
+  const std::span<const ColumnSchema> old_columns = get_object_columns(*old_object);
+  const auto is_same_column = [](const ColumnSchema& left, const ColumnSchema& right) {
+    return left.id == right.id && left.name == right.name && left.type == right.type;
+  };
+  return std::ranges::mismatch(old_columns, get_object_columns(*object), is_same_column).in1 ==
+         old_columns.end();
+}
+
+}  // namespace
+
+// A view is missing, because it would read its tables with the privileges of the superuser.
+bool is_allowed_for_temporary_owner(const ast::DdlStatement& statement) {
+  return has_any_body<ast::CreateTable, ast::CreateTableAs, ast::CreateIndex, ast::CreateSequence,
+                      ast::AlterSequence, ast::AlterTable, ast::RenameObject, ast::DropObjects,
+                      ast::CreateRoutine, ast::DropRoutines, ast::CreateTrigger>(statement);
+}
+
+Result<void> check_temporary_definitions(const CatalogEditor& editor) {
+  const Catalog& catalog = editor.get_catalog();
+  if (!catalog.has_temporary_objects()) return {};
+  for (const ObjectId id : editor.get_written_ids()) {
+    const CatalogObject* const object = catalog.find_any_object(id);
+    if (object == nullptr) continue;
+    TRY(is_temporary_id(id) ? check_temporary_object(catalog, *object)
+                            : check_shared_object(catalog, *object));
+  }
+  return {};
+}
+
+Result<std::shared_ptr<const Catalog>> add_temporary_objects(
+    const std::shared_ptr<const Catalog>& shared_catalog, const Catalog& source) {
+  Catalog::ObjectMap objects = source.list_temporary_objects();
+  std::map<ObjectId, std::vector<ObjectId>> dependents_by_id;
+  std::vector<ObjectId> omitted_ids;
+  for (const auto& [id, object] : objects) {
+    for (const ObjectId referenced_id : TRY(list_referenced_ids(source, *object))) {
+      if (is_temporary_id(referenced_id)) {
+        dependents_by_id[referenced_id].push_back(id);
+      } else if (!has_same_interface(source, *shared_catalog, referenced_id)) {
+        omitted_ids.push_back(id);
+      }
+    }
+  }
+  while (!omitted_ids.empty()) {
+    const ObjectId id = omitted_ids.back();
+    omitted_ids.pop_back();
+    if (objects.erase(id) > 0)
+      std::ranges::copy(dependents_by_id[id], std::back_inserter(omitted_ids));
+  }
+  return Catalog::derive_catalog(shared_catalog, objects);
+}
+
+Result<std::shared_ptr<const Catalog>> drop_temporary_objects(
+    StatementContext& context, std::shared_ptr<const Catalog> catalog, bool is_commit) {
+  std::vector<ObjectId> ids;
+  for (const auto& [id, object] : catalog->list_temporary_objects()) {
+    if (!is_commit || catalog->find_option({id}, kDropOnCommitOptionName) != nullptr)
+      ids.push_back(id);
+  }
+  if (ids.empty()) return catalog;
+  const std::unique_ptr<CatalogEditor> editor =
+      TRY(CatalogEditor::create(context, std::move(catalog)));
+  TRY(drop_objects(*editor, ids, /*cascades=*/true));
+  return editor->take_result().catalog;
+}
+
+}  // namespace quorate

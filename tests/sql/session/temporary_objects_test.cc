@@ -1,0 +1,137 @@
+// What tests/sql/scripts/temporary_objects.sql cannot compare: conflicts, other sessions and roles.
+
+#include "sql/spill/memory_pool.h"
+#include "tests/sql/session/session_fixture.h"
+
+namespace quorate {
+namespace {
+
+class TemporaryObjectsTest : public SessionFixture {
+ protected:
+  TemporaryObjectsTest() {
+    session_.run_statements(
+        "CREATE TABLE accounts (id int PRIMARY KEY, total int); INSERT INTO accounts VALUES (1, 0);"
+        "CREATE TEMP TABLE notes (id serial PRIMARY KEY, total int)");
+  }
+
+  static constexpr std::string_view kAddAndNote =
+      "UPDATE accounts SET total = total + 1; INSERT INTO notes (total) SELECT total FROM accounts";
+
+  // On the writer of session_, whose plans it shares.
+  TestSession neighbor_{database_};
+};
+
+TEST_F(TemporaryObjectsTest, ReexecutionWritesAndCreatesOnce) {
+  run_before_commit([&] { peer_.run_statements("UPDATE accounts SET total = 10"); });
+  session_.run_statements(fmt::format("{}; CREATE TEMP TABLE copies AS TABLE notes", kAddAndNote));
+  EXPECT_THAT(session_.select_rows("TABLE notes UNION ALL TABLE copies"),
+              has_responses("1|11", "1|11"));
+}
+
+TEST_F(TemporaryObjectsTest, ReplayWritesOnce) {
+  session_.run_statements("SET quorate.on_conflict = replay");
+  session_.run_statements(fmt::format("BEGIN; {} RETURNING id", kAddAndNote));
+  peer_.run_statements("UPDATE accounts SET total = 10");
+  session_.run_statements("COMMIT");
+  EXPECT_THAT(session_.select_rows("TABLE notes"), has_responses("1|11"));
+}
+
+TEST_F(TemporaryObjectsTest, LostCommitUndoesRowsAndDefinitions) {
+  session_.run_statements(fmt::format("BEGIN; {}; CREATE TEMP TABLE copies ()", kAddAndNote));
+  peer_.run_statements("UPDATE accounts SET total = 10");
+  EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("ERROR 40001"));
+  EXPECT_THAT(session_.select_rows("SELECT count(*), to_regclass('copies') IS NULL FROM notes"),
+              has_responses("0|t"));
+}
+
+TEST_F(TemporaryObjectsTest, SessionsHaveSeparateObjectsOfOneName) {
+  session_.run_statements("INSERT INTO notes (total) VALUES (5)");
+  EXPECT_THAT(session_.select_rows("TABLE notes"), has_responses("1|5"));
+  EXPECT_THAT(neighbor_.execute_query("TABLE notes"), has_responses("ERROR 42P01"));
+  neighbor_.run_statements("CREATE TEMP TABLE notes AS SELECT 'other' AS name");
+  EXPECT_THAT(neighbor_.select_rows("TABLE notes"), has_responses("other"));
+  EXPECT_THAT(session_.select_rows("TABLE notes"), has_responses("1|5"));
+}
+
+TEST_F(TemporaryObjectsTest, DefinitionsConflictWithNoTransaction) {
+  for (TestSession* session : {&session_, &neighbor_, &peer_}) {
+    session->run_statements("BEGIN; CREATE TEMP TABLE copies (id int PRIMARY KEY)");
+  }
+  peer_.run_statements("CREATE TABLE other (); COMMIT");
+  for (TestSession* session : {&session_, &neighbor_}) {
+    session->run_statements("INSERT INTO copies SELECT id FROM accounts");
+    session->run_statements("COMMIT");
+    EXPECT_THAT(session->select_rows("TABLE copies"), has_responses("1"));
+  }
+}
+
+TEST_F(TemporaryObjectsTest, CopyOfAChangingTableCommits) {
+  session_.run_statements("BEGIN; INSERT INTO notes (total) VALUES (7)");
+  session_.run_statements("INSERT INTO notes (total) SELECT total FROM accounts");
+  peer_.run_statements("UPDATE accounts SET total = 10");
+  session_.run_statements("COMMIT");
+  EXPECT_THAT(session_.select_rows("TABLE notes"), has_responses("1|7", "2|0"));
+}
+
+TEST_F(TemporaryObjectsTest, StoredCatalogAndRestoreScriptOmitThem) {
+  session_.run_statements(
+      "CREATE PUBLICATION everything FOR ALL TABLES;"
+      "CREATE TEMP TABLE more_notes (id int); CREATE INDEX ON accounts (total);"
+      "INSERT INTO more_notes VALUES (1); UPDATE more_notes SET id = 2");
+  for (TestSession* session : {&session_, &peer_}) {
+    EXPECT_THAT(session->select_rows("SELECT statement FROM quorate_restore_script "
+                                     "WHERE statement ~ 'notes|pg_temp'"),
+                has_responses());
+    EXPECT_THAT(session->select_rows("SELECT tablename FROM pg_publication_tables"),
+                has_responses("accounts"));
+  }
+  EXPECT_THAT(peer_.select_rows("SELECT relname FROM pg_class WHERE relname ~ 'notes'"),
+              has_responses());
+}
+
+TEST_F(TemporaryObjectsTest, ObjectDisappearsWithItsDependency) {
+  session_.run_statements(
+      "CREATE DOMAIN amount AS int; CREATE TEMP TABLE amounts (id serial, value amount);"
+      "CREATE VIEW values_view AS TABLE amounts; CREATE TEMP VIEW totals AS TABLE accounts");
+  peer_.run_statements("DROP DOMAIN amount; ALTER TABLE accounts ADD note text");
+  EXPECT_THAT(session_.select_rows("SELECT relname FROM pg_class WHERE relpersistence = 't' AND "
+                                   "relname !~ 'notes'"),
+              has_responses("totals"));
+  EXPECT_THAT(session_.select_rows("TABLE totals"), has_responses("1|0"));
+  peer_.run_statements("ALTER TABLE accounts DROP total");
+  EXPECT_THAT(session_.execute_query("TABLE totals"), has_responses("ERROR 42P01"));
+}
+
+TEST_F(TemporaryObjectsTest, OtherRoleChangesOnlyItsOwnObjects) {
+  session_.run_statements(
+      "CREATE ROLE clerk; CREATE FUNCTION read_total() RETURNS int LANGUAGE sql SECURITY DEFINER "
+      "AS 'SELECT total FROM accounts'; SET ROLE clerk");
+  for (const char* sql :
+       {"TABLE notes", "DROP TABLE notes", "CREATE TABLE other ()", "DROP FUNCTION read_total",
+        "ALTER TABLE accounts ADD CHECK (total > 0)", "CREATE TEMP TABLE other AS TABLE accounts",
+        "CREATE TEMP VIEW other AS TABLE accounts",
+        "CREATE FUNCTION pg_temp.f() RETURNS int LANGUAGE sql SECURITY DEFINER AS 'SELECT 1'"}) {
+    EXPECT_THAT(session_.execute_query(sql), has_responses("ERROR 42501")) << sql;
+  }
+  session_.run_statements(R"(
+      CREATE TEMP TABLE accounts (id serial, total int); CREATE INDEX ON accounts (total);
+      INSERT INTO accounts (total) VALUES (99);
+      CREATE FUNCTION pg_temp.f() RETURNS int LANGUAGE sql AS 'SELECT total FROM accounts')");
+  EXPECT_THAT(session_.select_rows("SELECT pg_temp.f(), read_total()"), has_responses("99|0"));
+  session_.run_statements("TRUNCATE accounts; DROP TABLE accounts; DROP FUNCTION pg_temp.f");
+}
+
+TEST_F(TemporaryObjectsTest, RowsCountTowardsTheMemoryOfTheWriter) {
+  constexpr std::string_view kFill =
+      "CREATE TEMP TABLE filler AS SELECT repeat('x', 1000) FROM generate_series(1, 3000)";
+  database_.get_memory_pool().set_limit(std::size_t{8} << 20U);
+  {
+    TestSession holder(database_);
+    holder.run_statements(kFill);
+    EXPECT_THAT(session_.execute_query(kFill), has_responses("ERROR 53200"));
+  }
+  session_.run_statements(kFill);
+}
+
+}  // namespace
+}  // namespace quorate
