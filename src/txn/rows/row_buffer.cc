@@ -159,6 +159,7 @@ void RowBuffer::add_write(TreeId tree, std::string_view key, std::optional<std::
   bytes_ += sizeof(Write);
   write.key = copy_bytes(key);
   if (value) write.value = copy_bytes(*value);
+  may_have_erase_ |= !value;
   writes_.reserve(kInitialCapacity);
   writes_.push_back(&write);
   if (is_indexed(tree)) {

@@ -41,6 +41,9 @@ class RowBuffer {
   // Includes the writes that were rolled back.
   [[nodiscard]] std::size_t get_bytes() const { return bytes_; }
 
+  // Includes the erases that were rolled back.
+  [[nodiscard]] bool may_have_erase() const { return may_have_erase_; }
+
   // Returns the last write of key, or nullptr. It stays valid until it is rolled back.
   [[nodiscard]] const Write* find_write(TreeId tree, std::string_view key) const;
 
@@ -89,6 +92,7 @@ class RowBuffer {
   // The writes of the other trees, in write order.
   mutable std::vector<Write*> unindexed_writes_;
   std::size_t bytes_ = 0;
+  bool may_have_erase_ = false;
   std::optional<std::size_t> visible_write_limit_;
 };
 

@@ -23,6 +23,7 @@ constexpr std::size_t kOperationsPerLeaf = 32;
 // A key that is inserted and erased again changes no leaf, so its absence needs a vote of its own.
 bool writes_leaf(const KeyRead& read, const RowBuffer& writes) {
   if (!read.is_written) return false;
+  if (!writes.may_have_erase()) return true;
   const RowBuffer::Write& write = *writes.find_write(read.tree, read.range.begin);
   return write.value || write.previous == nullptr;
 }
