@@ -23,7 +23,7 @@ are comparable.
 | | The same | One connection: 60 | 71 |
 
 In the simulator, 120 batches from three writers released 16,668 claims and were placed 269 times
-without turn pages. The test now allows 600 and 180.
+without turn pages. The test now allows 240 and 144.
 
 A turn page holds no data. The root could not serve, because a chain does not follow undecided internal
 pages, and a leaf would delay the small transactions that use it. A sample of the written leaves, such
@@ -33,9 +33,15 @@ Turns would serialize loaders that share no leaf. So a connection takes them onl
 tries without one after 32 to 512 batches. Starting at 4 wasted two placements in five during the first
 seconds, because each such try also aborts the holder of the turn.
 
-About one seed in ten exceeds the test's limits, although every batch commits. After such a try, the loser claims
-a leaf, or queues again with its old priority. Either fails the next holder once, which then does the same. Sending
-that loser to the end of the queue, without the leaf, made over 90 of 100 seeds exceed them.
+After such a try, the loser also claims the leaf on which it lost. That caused two faults, which the test showed in one seed in ten or twenty.
+
+| Cause | Change | Placements of 120 batches | Most claims released |
+|---|---|---|---|
+| | None | 148 to 157 | 2,094 |
+| Its rival's claim marked the leaf as contended. That blocked the next holder's placement, which claimed the leaf and renewed the mark | A claim does not mark a leaf for which only bulk placements queue | 127 to 135 | 574 |
+| It speculated on that one leaf, lost on the next, and after three losses claimed all | No speculation on such a leaf | 126 to 132 | 180 |
+
+The rows are of 100, 100 and 200 seeds. Sending the loser to the end of the queue, without the leaf, had made over 90 of 100 seeds exceed the limits.
 
 ## What did not
 

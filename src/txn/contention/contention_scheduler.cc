@@ -107,10 +107,12 @@ void ContentionScheduler::extend_ticket(Ticket& ticket, std::span<const PageId> 
 void ContentionScheduler::join_queues(const Ticket& ticket, std::span<const PageId> pages) {
   const std::uint64_t now = writer_.get_context().get_tick_count();
   const std::size_t interval_ticks = (pages.size() + kClaimsPerTick - 1) / kClaimsPerTick;
+  const bool is_bulk = std::ranges::any_of(pages, is_turn_page);
   for (std::size_t index = 0; index < pages.size(); ++index) {
     const PageId page = pages[index];
     PageQueue& queue = queues_[page];
     const bool was_unclaimed = queue.priorities.empty();
+    queue.is_bulk_leaf = is_bulk && !is_turn_page(page) && (was_unclaimed || queue.is_bulk_leaf);
     // During a turn, the replicas may have passed the page on to an older claim.
     const bool is_first_write =
         !std::ranges::binary_search(ticket.validated_pages_, page) && queue.write_count++ == 0;
@@ -294,7 +296,9 @@ void ContentionScheduler::handle(NodeId sender, const TurnNotice& notice) {
       find_replica_index(context.get_placement().get_page_replicas(notice.page), sender);
   if (!replica_index) return;
   PageQueue& queue = entry->second;
-  if (notice.is_contended) queue.contention_end_tick = context.get_tick_count() + kContentionTicks;
+  if (notice.is_contended && !queue.is_bulk_leaf) {
+    queue.contention_end_tick = context.get_tick_count() + kContentionTicks;
+  }
   queue.notices.at(*replica_index) = notice;
   if (!queue.first_notice_tick) queue.first_notice_tick = context.get_tick_count();
   if (!queue.exclusive_priorities.empty() &&
@@ -415,9 +419,9 @@ void ContentionScheduler::grant(Ticket& ticket) {
 
 // A version that a quorum of replicas has voted for will very likely commit.
 void ContentionScheduler::speculate(PageId page) {
-  // A turn page stands for leaves whose redo is not announced.
-  if (is_turn_page(page)) return;
   const PageQueue& queue = queues_.at(page);
+  // The rival of a bulk placement also writes leaves whose redo is not announced.
+  if (is_turn_page(page) || queue.is_bulk_leaf) return;
   if (!queue.exclusive_priorities.empty() || has_page_turn(page, queue)) return;
   for (const std::optional<TurnNotice>& notice : queue.notices) {
     const auto agrees = [&](const std::optional<TurnNotice>& other) {

@@ -193,6 +193,9 @@ class ContentionScheduler {
     std::array<std::optional<TurnNotice>, kReplicaCount> notices;
     std::optional<std::uint64_t> first_notice_tick;
     std::uint64_t contention_end_tick = 0;
+    // Only bulk placements have queued for this leaf. Their turn page orders them, so a rival's
+    // claim does not mark it as contended, which would make the next placements claim it again.
+    bool is_bulk_leaf = false;
     // When maintain_queues next handles this queue, and how often.
     std::uint64_t visit_tick = 0;
     std::uint16_t visit_interval_ticks = 1;

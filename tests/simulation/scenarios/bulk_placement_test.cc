@@ -68,8 +68,7 @@ class BulkPlacementTest : public KeyValueScenario {
 };
 
 TEST_F(BulkPlacementTest, LoadersOnThreeWritersRarelyClaimLeavesOrRepeatAPlacement) {
-  // The limits are means per batch. With 40 batches, one seed in eight exceeded them by chance.
-  constexpr std::size_t kBatchesPerClient = 100;
+  constexpr std::size_t kBatchesPerClient = 40;
   constexpr std::size_t kBatchCount = 3 * kBatchesPerClient;
   std::size_t release_count = 0;
   const RuleId counter =
@@ -82,9 +81,9 @@ TEST_F(BulkPlacementTest, LoadersOnThreeWritersRarelyClaimLeavesOrRepeatAPlaceme
   run_loaders({kWriterA, kWriterB, kWriterC}, kBatchesPerClient);
   remove_rule(counter);
 
-  EXPECT_LT(release_count, 5 * kBatchCount);
+  EXPECT_LT(release_count, 2 * kBatchCount);
   EXPECT_LT(Probe::get_counts().at("txn.placed_rows") - initial_placement_count,
-            kBatchCount * 3 / 2);
+            kBatchCount * 6 / 5);
   EXPECT_EQ(count_entries(), written_entry_count_);
 }
 
