@@ -167,6 +167,7 @@ def return_zone(cluster: Cluster) -> Figures:
     sources = [peer, *cluster.list_zone(2)]
     load = Load(cluster, options.outage_seconds + options.repair_seconds)
     cluster.kill_nodes(zone)
+    outage_start_bytes = cluster.read_counter(sources, "io", "rchar")
     peer_memory_mb = []
     for _ in range(5):
         time.sleep(options.outage_seconds / 5)
@@ -185,6 +186,8 @@ def return_zone(cluster: Cluster) -> Figures:
                 cluster.get_storage_nodes()[zone[0]]["metrics"]["copied_bytes_total"] // MB,
             # Includes the survivors' compactions and page reads.
             "read_mb_per_returning_node": read_bytes // len(zone) // MB,
+            "outage_read_mb_per_second":
+                round((initial_read_bytes - outage_start_bytes) / MB / options.outage_seconds, 1),
             "seconds": load.get_second() - first_second} | load.summarize_since(first_second)
 
 
