@@ -265,6 +265,8 @@ Result<void> SequenceCache::set_position(const SequenceSchema& sequence,
           new_counter = {position.last_value, position.is_called, counter.generation + 1};
           return write_counter(transaction, parameters, new_counter);
         }));
+    // Its schema version precedes the assignment, and so would confirm an older spare range.
+    context_.transaction_state.execution.newest_catalog.reset();
     state.written_counter = new_counter;
     state.range = {};
     state.taken.reset();
@@ -634,6 +636,7 @@ Result<SequenceCache::Range> SequenceCache::reserve_range(const SequenceSchema& 
     // comes from the same snapshot as the counter.
     const VersionedCatalog& newest = *TRY(update_newest_catalog(transaction));
     range.parameters = TRY(resolve_parameters(sequence, newest));
+    range.usable_parameters = TRY(narrow_to_columns(*context_.catalog, sequence, range.parameters));
     range.schema_version = newest.schema_version;
     const SequenceCounter counter =
         TRY(read_and_confirm_counter(transaction, sequence, range.parameters));
@@ -644,7 +647,7 @@ Result<SequenceCache::Range> SequenceCache::reserve_range(const SequenceSchema& 
     range.size = choose_range_size(range, state, is_contended);
     spare_start.reset();
     if (is_contended && caller == SequenceCaller::kColumnDefault && range.size == kMaxRangeSize &&
-        has_room_for_spare_ranges(range.parameters, range.next_value)) {
+        has_room_for_spare_ranges(range.usable_parameters, range.next_value)) {
       if (!reserves_spare_ranges) {
         reserves_spare_ranges =
             spare_ranges.record_collision(range.parameters, context_.shared.loop.get_time());
@@ -688,15 +691,15 @@ std::int64_t SequenceCache::choose_range_size(const Range& range, const State& s
   }
   if (is_contended) {
     // Connections that insert one row each must not use up an integer sequence.
-    const std::int64_t max_size = get_max_shared_range_size(range.parameters);
+    const std::int64_t max_size = get_max_shared_range_size(range.usable_parameters);
     if (previous.size > 0 || max_size == kMaxRangeSize) return std::max(size, max_size);
   }
   if (!is_busy || previous.parameters != range.parameters ||
       previous.counter.generation != range.counter.generation) {
     return size;
   }
-  return std::max(size,
-                  get_shared_range_size(range.parameters, previous.next_value, range.next_value));
+  return std::max(
+      size, get_shared_range_size(range.usable_parameters, previous.next_value, range.next_value));
 }
 
 }  // namespace quorate

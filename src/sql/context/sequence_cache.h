@@ -78,6 +78,8 @@ class SequenceCache {
   struct Range {
     // The definition that the values follow.
     SequenceParameters parameters;
+    // See narrow_to_columns. Only for choosing the size of a reservation.
+    SequenceParameters usable_parameters;
     // The last value if none remains.
     std::int64_t next_value = 0;
     std::int64_t remaining_count = 0;

@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "sql/catalog/system_trees.h"
+#include "sql/ddl/dependencies.h"
 
 namespace quorate {
 
@@ -20,6 +21,28 @@ std::optional<SequenceParameters> find_sequence_parameters(const Catalog& catalo
                             .maximum = sequence->maximum,
                             .is_cyclic = sequence->is_cyclic,
                             .cache_size = catalog.find_cache_size(*sequence)};
+}
+
+Result<SequenceParameters> narrow_to_columns(const Catalog& catalog, const SequenceSchema& sequence,
+                                             SequenceParameters parameters) {
+  // Spares parsing the other defaults. A quote in the name is doubled there.
+  const std::string_view name_prefix =
+      std::string_view(sequence.name).substr(0, sequence.name.find_first_of("'\""));
+  for (const TableSchema* table : catalog.list_objects<TableSchema>()) {
+    for (const ColumnSchema& column : table->columns) {
+      if (column.type.id != TypeId::kInt4 && column.type.id != TypeId::kInt2) continue;
+      const std::int64_t limit = column.type.id == TypeId::kInt4 ? INT32_MAX : INT16_MAX;
+      const std::string_view sql = catalog.get_default_sql(column);
+      if ((parameters.maximum <= limit && parameters.minimum >= -limit - 1) ||
+          sql.find(name_prefix) == std::string_view::npos ||
+          std::ranges::count(TRY(list_named_objects(catalog, sql)), sequence.id) == 0) {
+        continue;
+      }
+      parameters.minimum = std::clamp(parameters.minimum, -limit - 1, limit);
+      parameters.maximum = std::clamp(parameters.maximum, -limit - 1, limit);
+    }
+  }
+  return parameters;
 }
 
 Result<SequenceCounter> read_counter(Transaction& transaction, const SequenceParameters& parameters,

@@ -36,6 +36,10 @@ struct SequenceParameters {
 [[nodiscard]] std::optional<SequenceParameters> find_sequence_parameters(const Catalog& catalog,
                                                                          ObjectId sequence_id);
 
+// Returns parameters with bounds that fit each integer column whose default uses sequence.
+Result<SequenceParameters> narrow_to_columns(const Catalog& catalog, const SequenceSchema& sequence,
+                                             SequenceParameters parameters);
+
 // The value of an entry of kSequenceTree, and so a stored format.
 struct SequenceCounter {
   std::int64_t last_value = 0;

@@ -156,6 +156,19 @@ TEST_F(SpareRangeTest, SequenceWithFewRemainingValuesHasNone) {
   EXPECT_EQ(newest_value, peer_value_ + 1);
 }
 
+TEST_F(SpareRangeTest, OwnSetvalDiscardsThemWithinItsTransaction) {
+  collide_reservations();
+  session_.run_statements(
+      "SELECT setval('ids', 1, false); DELETE FROM orders; INSERT INTO orders DEFAULT VALUES");
+  EXPECT_THAT(session_.select_rows("TABLE orders"), has_responses("1"));
+}
+
+TEST_F(SpareRangeTest, SequenceOfAnIntegerColumnHasNoLargeRanges) {
+  session_.run_statements("CREATE TABLE refunds (id integer DEFAULT nextval('ids'))");
+  collide_reservations();
+  EXPECT_EQ(insert_in_new_session(), 2 * SpareSequenceRanges::kMinCollisionCount + 1);
+}
+
 TEST_F(SequenceCacheTest, RarelyUsedSequenceIsConsecutiveAcrossSessions) {
   for (int value = 1; value <= 6; ++value) {
     EXPECT_THAT(generate_values(value % 2 == 0 ? session_ : peer_, 1),
