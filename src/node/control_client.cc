@@ -10,6 +10,7 @@ constexpr std::size_t kFiberStackBytes = std::size_t{1} << 20U;
 // A connection survives a reply that is late by up to this.
 constexpr Duration kReplyGracePeriod = std::chrono::seconds(5);
 constexpr Duration kPendingCallWait = std::chrono::milliseconds(100);
+constexpr Duration kTimeoutStep = std::chrono::milliseconds(100);
 constexpr ErrorCode kRefusalCode = ErrorCode::kInsufficientPrivilege;
 
 }  // namespace
@@ -48,7 +49,11 @@ std::vector<Result<NodeReport>> ControlClient::call_nodes(const std::vector<Cont
       }
     });
   }
-  run_loop(timeout, [&] { return outcome->pending_count == 0; });
+  // A stall of this thread uses up only one step of the timeout.
+  for (Duration remaining = timeout; remaining > Duration::zero() && outcome->pending_count > 0;
+       remaining -= kTimeoutStep) {
+    run_loop(std::min(remaining, kTimeoutStep), [&] { return outcome->pending_count == 0; });
+  }
   return std::move(outcome->results);
 }
 

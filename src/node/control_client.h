@@ -14,9 +14,9 @@ class ControlClient {
 
   void set_credentials(Credentials credentials) { credentials_ = std::move(credentials); }
 
-  // Makes the calls concurrently, and returns their results in order. Blocks for at most timeout.
-  // While a call that has timed out is still
-  // pending, further calls to its node fail at once.
+  // Makes the calls concurrently, and returns their results in order. Blocks for at most timeout,
+  // which excludes stalls of this thread. While a call that has timed out is still pending, further
+  // calls to its node fail at once.
   std::vector<Result<NodeReport>> call_nodes(const std::vector<ControlCall>& calls,
                                              Duration timeout);
 
