@@ -139,6 +139,13 @@ std::optional<Cast> find_cast(Type source, Type target, CastContext context) {
   return cast;
 }
 
+std::optional<Cast> find_rebasing_cast(const Function& step) {
+  if (step.implementation != reject_vector_cast) return std::nullopt;
+  const TypeId source = step.argument_types.front();
+  return find_cast({*find_array_type(get_element_type(source))}, {step.result_type.id},
+                   CastContext::kExplicit);
+}
+
 bool can_cast(TypeId source, TypeId target, CastContext context) {
   const std::optional<Conversion> conversion = find_conversion(source, target);
   return conversion && conversion->context <= context;

@@ -31,6 +31,10 @@ struct Cast {
 // time zone.
 [[nodiscard]] std::optional<Cast> find_cast(Type source, Type target, CastContext context);
 
+// A cast from int2vector or oidvector to an array has a step that fails, because the array would
+// start at index 0. For that step, returns a cast whose array starts at 1.
+[[nodiscard]] std::optional<Cast> find_rebasing_cast(const Function& step);
+
 [[nodiscard]] bool can_cast(TypeId source, TypeId target, CastContext context);
 
 // PostgreSQL compares a date, timestamp and timestamptz without a cast. Returns the conversion that

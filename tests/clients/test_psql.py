@@ -40,6 +40,11 @@ def psql(run_client):
     (r"\d+ heavy_parcels", ["View definition:"]),
     (r"\dt+", ["public | depots | table | quorate | permanent | heap | 16 kB |"]),
     (r"\dn", ["List of schemas"]),
+    (r"\do", ["List of operators"]),
+    (r"\db", ["pg_default | quorate |"]),
+    (r"\dc \deu \dF \dRs \dX", ["List of conversions", "List of extended statistics"]),
+    ("SELECT coalesce(proallargtypes::regtype[], proargtypes::regtype[])::text[] "
+     "FROM pg_proc WHERE proname = 'lower'", ["{text}"]),
     (r"\df lower", ["pg_catalog | lower | text | text | func"]),
     (r"\l", ["quorate | quorate | UTF8 | C | C.utf8 | | libc |"]),
 ])

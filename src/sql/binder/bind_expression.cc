@@ -96,6 +96,11 @@ class ExpressionBinder {
                         parameter.number);
     }
     const auto index = static_cast<std::uint32_t>(parameter.number - 1);
+    if (frame.named_parameters != nullptr && !frame.is_enforcing_foreign_keys &&
+        frame.named_parameters->declared_types.at(index).is_domain()) {
+      return make_expression(plan::ParameterReference{index},
+                             frame.named_parameters->declared_types[index]);
+    }
     std::vector<Type>& types = state_.plan.parameter_types;
     if (index >= types.size()) types.resize(index + 1);
     const bool is_untyped = parameter.is_literal && types[index].id == TypeId::kText;

@@ -13,6 +13,7 @@
 #include "sql/binder/column_definitions.h"
 #include "sql/binder/column_name.h"
 #include "sql/binder/index_time_zones.h"
+#include "sql/binder/transition_tables.h"
 #include "sql/binder/view_upgrade.h"
 #include "sql/parser/parser.h"
 #include "sql/plan/traversal.h"
@@ -143,6 +144,14 @@ class FromBinder {
                                 const Scope& /*lateral*/) {
     CommonTableEntry* entry = name.schema.empty() ? find_common_table(outer_, name.name) : nullptr;
     if (entry != nullptr) return locate_error(name.position, bind_common_table_scan(*entry));
+    if (std::optional<plan::SetFunctionCall> call = bind_transition_table(state_, name)) {
+      const Slot first_slot = call->first_slot;
+      ScopeTable table{.name = name.name, .columns = list_function_columns(*call, name.name)};
+      plan::FunctionScan scan;
+      scan.calls.push_back(std::move(*call));
+      Node root = materialize_rows(make_node(std::move(scan)), table);
+      return make_single_table(std::move(root), std::move(table), first_slot);
+    }
     return locate_error(name.position, bind_relation(name, alias));
   }
 

@@ -21,6 +21,8 @@ struct Candidate {
   // For each argument, an index into RoutineSchema::parameters.
   std::vector<std::size_t> parameter_indexes;
   Overload overload;
+  // Unlike those of overload, they include domains.
+  std::vector<TypeId> declared_types;
   // The last arguments are the elements of a VARIADIC parameter.
   bool collects_arguments = false;
 };
@@ -45,7 +47,9 @@ std::optional<Candidate> match_parameters(const RoutineSchema& routine,
     if (candidate.collects_arguments && !call.argument_names.empty()) return std::nullopt;
     candidate.parameter_indexes.push_back(*index);
     candidate.overload.parameter_types.push_back(parameter.type.id);
+    candidate.declared_types.push_back(parameter.type.get_declared_id());
     if (candidate.collects_arguments) {
+      candidate.declared_types.back() = get_scalar_type(candidate.declared_types.back());
       candidate.overload.parameter_types.back() = parameter.type.id == TypeId::kAnyArray
                                                       ? TypeId::kAnyElement
                                                       : get_scalar_type(parameter.type.id);
@@ -60,10 +64,27 @@ std::optional<Candidate> match_parameters(const RoutineSchema& routine,
   return candidate;
 }
 
-// Defaults and VARIADIC can give several candidates the same parameter types. The earlier namespace
-// then wins, and within one a routine that is not variadic.
+// Ranks candidates that differ only in domains. As in PostgreSQL, an exact match is best, and
+// otherwise the one with the most base types that are those of the arguments, or preferred.
+std::size_t rank_domain_match(const Candidate& candidate, std::span<const Expression> arguments) {
+  const auto get_declared_type = [](const Expression& value) {
+    return value.type.get_declared_id();
+  };
+  if (std::ranges::equal(candidate.declared_types, arguments, {}, {}, get_declared_type))
+    return arguments.size() + 1;
+  std::size_t match_count = 0;
+  for (std::size_t index = 0; index < arguments.size(); ++index) {
+    const TypeId type = candidate.declared_types[index];
+    if (type == arguments[index].type.id || get_type_info(type).is_preferred) ++match_count;
+  }
+  return match_count;
+}
+
+// Domains, defaults and VARIADIC can give several candidates the same base types. The better
+// rank_domain_match then wins, then the earlier namespace, and then a routine that is not variadic.
 Result<Candidate> select_candidate(const Catalog& catalog, const ast::FunctionCall& call,
                                    std::span<const RoutineSchema* const> routines,
+                                   std::span<const Expression> arguments,
                                    std::span<const TypeId> types) {
   std::vector<Candidate> candidates;
   std::vector<Overload> overloads;
@@ -78,6 +99,12 @@ Result<Candidate> select_candidate(const Catalog& catalog, const ast::FunctionCa
       candidates.push_back(*candidate);
       overloads.push_back(candidate->overload);
       is_ambiguous.push_back(false);
+    } else if (candidate->declared_types != candidates[index].declared_types) {
+      const auto order = rank_domain_match(*candidate, arguments) <=>
+                         rank_domain_match(candidates[index], arguments);
+      if (std::is_lt(order)) continue;
+      is_ambiguous[index] = std::is_eq(order);
+      candidates[index] = *candidate;
     } else if (catalog.get_namespace_id_of(routine->id) ==
                    catalog.get_namespace_id_of(candidates[index].routine->id) &&
                (!candidate->collects_arguments || candidates[index].collects_arguments)) {
@@ -276,9 +303,10 @@ Result<std::optional<Expression>> try_bind_routine_call(StatementState& state,
   if (routines.empty() && !call.is_procedure) return std::nullopt;
   const Catalog& catalog = *state.context.catalog;
   const std::vector<TypeId> types = get_type_ids(arguments);
-  Result<Candidate> candidate = select_candidate(catalog, call, routines, types);
+  Result<Candidate> candidate = select_candidate(catalog, call, routines, arguments, types);
   if (!candidate)
-    candidate = select_candidate(catalog, call, routines, list_convertible_types(arguments));
+    candidate =
+        select_candidate(catalog, call, routines, arguments, list_convertible_types(arguments));
   // A new routine must not capture a call in stored SQL, such as that of an index.
   if (const auto built_in_types = find_built_in_overload(catalog, call, types)) {
     if (!candidate || state.context.is_binding_stored_sql) return std::nullopt;

@@ -24,8 +24,9 @@ bool names_column(const Scope& scope, const ast::ColumnReference& reference) {
 Result<Expression> bind_entry(const Clause& clause, const NamedParameter& entry) {
   const auto bind_parameter = [&](std::size_t offset) {
     const auto index = static_cast<std::uint32_t>(entry.number - 1 + offset);
-    return plan::make_expression(plan::ParameterReference{index},
-                                 clause.state.plan.parameter_types.at(index));
+    return plan::make_expression(
+        plan::ParameterReference{index},
+        clause.state.context.statement->named_parameters->declared_types.at(index));
   };
   if (entry.kind == NamedParameter::Kind::kValue) return bind_parameter(0);
   std::vector<OutputColumn> fields;
@@ -81,6 +82,8 @@ Result<std::optional<Expression>> bind_variable(const Clause& clause,
                         reference.column);
     }
   }
+  if (entry->kind == NamedParameter::Kind::kCursor)
+    return make_unsupported_error("a cursor as a value");
   if (entry->kind == NamedParameter::Kind::kUnassignedRecord) {
     if (!is_field) return plan::make_expression(plan::Constant{}, Type{TypeId::kRecord});
     return make_error(ErrorCode::kObjectNotInPrerequisiteState,

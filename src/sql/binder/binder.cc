@@ -5,6 +5,7 @@
 #include "sql/binder/coercion.h"
 #include "sql/catalog/object_names.h"
 #include "sql/parser/parser.h"
+#include "types/cast.h"
 
 namespace quorate {
 namespace {
@@ -26,6 +27,24 @@ Result<void> check_parameter_types(std::span<const Type> types) {
   return {};
 }
 
+// value is sent to the client, so no subscript can depend on where its array starts.
+void allow_vector_casts(plan::Expression& value) {
+  auto* const call = std::get_if<plan::FunctionCall>(&value.node);
+  const bool is_array_cast = call != nullptr && call->name.empty() && is_array_type(value.type.id);
+  if (!is_array_cast && !value.is(plan::Construct::kCoalesce)) return;
+  std::ranges::for_each(value.operands, allow_vector_casts);
+  const std::optional<Cast> cast =
+      is_array_cast ? find_rebasing_cast(*call->function) : std::nullopt;
+  if (!cast) return;
+  if (!cast->steps.empty()) {
+    call->function = std::make_shared<const Function>(cast->steps.front());
+    return;
+  }
+  plan::Expression operand = std::move(value.operands.front());
+  operand.type = value.type;
+  value = std::move(operand);
+}
+
 }  // namespace
 
 Result<Plan> bind_statement(const ast::Query& query, StatementContext& context,
@@ -41,6 +60,7 @@ Result<Plan> bind_statement(const ast::Query& query, StatementContext& context,
   plan.columns.reserve(bound.columns.size());
   for (binder::OutputColumn& column : bound.columns) {
     TRY(resolve_unknown_type(state, column.value));
+    if (context.statement->named_parameters == nullptr) allow_vector_casts(column.value);
     // The typmod of a record has a meaning only within the statement.
     const Type type = column.value.type;
     plan.columns.push_back({std::move(column.name),

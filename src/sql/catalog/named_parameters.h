@@ -15,7 +15,7 @@ enum class NameConflictPolicy : std::uint8_t { kError, kUseVariable, kUseColumn 
 struct NamedParameter {
   // A kRecord has one parameter for each field. With a row_type, a further one says that it is
   // NULL.
-  enum class Kind : std::uint8_t { kValue, kRecord, kUnassignedRecord };
+  enum class Kind : std::uint8_t { kValue, kRecord, kUnassignedRecord, kCursor };
 
   // Empty for an unqualified name.
   std::string qualifier;
@@ -33,6 +33,8 @@ struct NamedParameter {
 struct NamedParameters {
   // An entry hides the later ones with its name.
   std::vector<NamedParameter> entries;
+  // For each parameter, the type of its variable. The parameter itself has only the base type.
+  std::vector<Type> declared_types;
   NameConflictPolicy conflict_policy = NameConflictPolicy::kError;
   // The statement can name only this many parameters by number: the arguments of its routine.
   int argument_count = 0;

@@ -187,7 +187,13 @@ struct TriggerSchema {
   bool is_enabled = true;
   std::string comment;
   ObjectId inherited_id = 0;
+  // The names that REFERENCING gives to the transition tables, or empty.
+  std::string old_table_name;
+  std::string new_table_name;
 
+  [[nodiscard]] bool has_transition_table() const {
+    return !old_table_name.empty() || !new_table_name.empty();
+  }
   [[nodiscard]] bool has_event(TriggerEvent event) const;
 };
 

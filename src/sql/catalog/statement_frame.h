@@ -44,6 +44,8 @@ struct StatementFrame {
   std::vector<LockedRow>* locked_rows = nullptr;
   // Null unless the statement can name the variables of its caller.
   const NamedParameters* named_parameters = nullptr;
+  // Set in the frame of the body of a trigger function, whose statements see its transition tables.
+  const TriggerCall* trigger_call = nullptr;
   // What this statement permits at the moment, and what the enclosing ones do.
   TableAccess nested_access = TableAccess::kRead;
   TableAccess access_limit = TableAccess::kFull;

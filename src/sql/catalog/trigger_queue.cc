@@ -22,6 +22,12 @@ Result<void> TriggerQueue::add_call(const TriggerCall& call) {
   return {};
 }
 
+Result<void> TriggerQueue::add_transition_row(const TriggerCall& change) {
+  const std::array row{change.old_row, change.new_row};
+  return transition_rows_.try_emplace({change.table->id, change.event}, memory_, row.size())
+      .first->second.append_row(row);
+}
+
 Result<void> TriggerQueue::take_calls(const Catalog& catalog,
                                       absl::FunctionRef<Result<void>(const TriggerCall&)> visit) {
   const Position position = std::exchange(position_, {});
@@ -34,11 +40,15 @@ Result<void> TriggerQueue::take_calls(const Catalog& catalog,
           catalog.find_object<TableSchema>(static_cast<ObjectId>(row[kTableId].get_integer()));
       CHECK(table != nullptr, "table {} has a queued trigger, but does not exist",
             row[kTableId].get_integer());
+      const auto event = static_cast<TriggerEvent>(row[kEvent].get_integer());
+      const auto transition = transition_rows_.find({table->id, event});
       TRY(visit({.table = table,
                  .trigger = &table->triggers.at(row[kTriggerIndex].get_integer()),
-                 .event = static_cast<TriggerEvent>(row[kEvent].get_integer()),
+                 .event = event,
                  .old_row = row[kOldRow],
-                 .new_row = row[kNewRow]}));
+                 .new_row = row[kNewRow],
+                 .transition_rows =
+                     transition == transition_rows_.end() ? nullptr : &transition->second}));
     }
   }
   return {};

@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <map>
 #include <memory>
 #include <set>
 #include <span>
@@ -22,6 +23,8 @@ struct TriggerCall {
   // Each is an array of the values of all columns, or NULL if the event has no such row.
   Value old_row;
   Value new_row;
+  // The old_row and new_row of each such change of the statement. Null if none was recorded.
+  RowStore* transition_rows = nullptr;
 };
 
 // The AFTER triggers that wait for the end of a statement or transaction. Beyond work_mem, they are
@@ -48,6 +51,8 @@ class TriggerQueue {
   explicit TriggerQueue(const MemoryLimits& limits) : limits_(limits) {}
 
   Result<void> add_call(const TriggerCall& call);
+  // Adds the rows of change, whose trigger is ignored, to the transition_rows of later calls.
+  Result<void> add_transition_row(const TriggerCall& change);
   // Removes the calls, and visits each in order. visit can add further ones, which stay queued.
   Result<void> take_calls(const Catalog& catalog,
                           absl::FunctionRef<Result<void>(const TriggerCall&)> visit);
@@ -65,6 +70,7 @@ class TriggerQueue {
   MemoryLimits limits_;
   MemoryAccount memory_{limits_};
   RowStore rows_{memory_, kColumnCount};
+  std::map<std::pair<ObjectId, TriggerEvent>, RowStore> transition_rows_;
   Position position_;
   std::vector<const Position*> visited_positions_;
 };

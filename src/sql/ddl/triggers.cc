@@ -40,6 +40,27 @@ Result<void> check_condition(StatementContext& context, const TableSchema& table
   return {};
 }
 
+Result<void> check_transition_tables(const TableSchema& table, const TriggerSchema& trigger) {
+  using enum TriggerEvent;
+  const auto refuse_trigger = [](ErrorCode code, std::string_view requirement) {
+    return make_error(code, "a trigger with a transition table {}", requirement);
+  };
+  constexpr ErrorCode kInvalid = ErrorCode::kInvalidObjectDefinition;
+  if (trigger.is_before) return refuse_trigger(kInvalid, "must be an AFTER trigger");
+  if (trigger.events.size() > 1 || trigger.has_event(kTruncate) || !trigger.column_ids.empty())
+    return refuse_trigger(ErrorCode::kFeatureNotSupported,
+                          "must have one event, without TRUNCATE or a column list");
+  if (table.partitioning || (table.partitioned_table_id != 0 && trigger.is_for_each_row))
+    return refuse_trigger(ErrorCode::kFeatureNotSupported, "is not supported with partitioning");
+  if (!trigger.old_table_name.empty() && trigger.has_event(kInsert))
+    return refuse_trigger(kInvalid, "has no OLD TABLE for INSERT");
+  if (!trigger.new_table_name.empty() && trigger.has_event(kDelete))
+    return refuse_trigger(kInvalid, "has no NEW TABLE for DELETE");
+  if (trigger.old_table_name == trigger.new_table_name)
+    return refuse_trigger(kInvalid, "needs different names for OLD TABLE and NEW TABLE");
+  return {};
+}
+
 }  // namespace
 
 Result<void> create_trigger(CatalogEditor& editor, const ast::CreateTrigger& statement) {
@@ -60,6 +81,7 @@ Result<void> create_trigger(CatalogEditor& editor, const ast::CreateTrigger& sta
     }
     trigger.column_ids.push_back(id);
   }
+  if (trigger.has_transition_table()) TRY(check_transition_tables(table, trigger));
   if (statement.condition) {
     TRY(check_condition(editor.get_context(), table, trigger, *statement.condition));
     trigger.condition_sql =

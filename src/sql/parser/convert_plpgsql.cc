@@ -99,8 +99,12 @@ class ProgramConverter {
     std::string type_name = "record";
     if (variable.dtype == PLPGSQL_DTYPE_VAR) {
       const auto& scalar = get_datum<PLpgSQL_var>(number);
-      if (scalar.cursor_explicit_expr != nullptr)
-        return make_unsupported_error("a cursor in PL/pgSQL");
+      if (scalar.datatype->typoid == kRefcursorOid) {
+        if (scalar.cursor_explicit_expr == nullptr && variable.default_val != nullptr)
+          return make_unsupported_error("a cursor as a value");
+        program_.variables[number] = {.name = variable.refname, .is_cursor = true};
+        return {};
+      }
       type_name = copy_string(scalar.datatype->typname);
     }
     std::optional<Sql> default_value;
@@ -159,6 +163,8 @@ class ProgramConverter {
 
   // Replaces a placeholder by the variable that it stands for.
   VariableIndex resolve_variable(int number) {
+    if (program_.variables[number].is_cursor)
+      failure_ = make_unsupported_error("a cursor as a value");
     if (number >= placeholder_count_) return number;
     const std::string_view name = get_datum<PLpgSQL_variable>(number).refname;
     for (const VariableIndex index : std::views::reverse(visible_variables_)) {
@@ -253,12 +259,48 @@ class ProgramConverter {
       case PLPGSQL_STMT_RETURN_QUERY:
         return convert_body(cast_node<PLpgSQL_stmt_return_query>(node));
       case PLPGSQL_STMT_FORC:
+        return convert_body(cast_node<PLpgSQL_stmt_forc>(node));
       case PLPGSQL_STMT_OPEN:
+        return convert_body(cast_node<PLpgSQL_stmt_open>(node));
       case PLPGSQL_STMT_FETCH:
+        return convert_body(cast_node<PLpgSQL_stmt_fetch>(node));
       case PLPGSQL_STMT_CLOSE:
-        break;
+        return CloseCursor{static_cast<VariableIndex>(cast_node<PLpgSQL_stmt_close>(node).curvar)};
     }
-    return make_unsupported_error("a cursor in PL/pgSQL");
+  }
+
+  // For a cursor that is declared with its query. arguments may be null.
+  OpenCursor convert_bound_opening(int number, const PLpgSQL_expr* arguments) {
+    const auto& cursor = get_datum<PLpgSQL_var>(number);
+    OpenCursor opening{.cursor = static_cast<VariableIndex>(number),
+                       .query = {.sql = convert_sql(cursor.cursor_explicit_expr)},
+                       .arguments = convert_optional_value(arguments)};
+    if (arguments != nullptr)
+      opening.parameters =
+          convert_targets(&get_datum<PLpgSQL_variable>(cursor.cursor_explicit_argrow));
+    return opening;
+  }
+
+  Result<Body> convert_body(const PLpgSQL_stmt_open& node) {
+    if (node.query == nullptr && node.dynquery == nullptr)
+      return convert_bound_opening(node.curvar, node.argquery);
+    return OpenCursor{.cursor = static_cast<VariableIndex>(node.curvar),
+                      .query = node.query != nullptr
+                                   ? Query{.sql = convert_sql(node.query)}
+                                   : convert_dynamic_query(node.dynquery, node.params)};
+  }
+
+  Result<Body> convert_body(const PLpgSQL_stmt_fetch& node) {
+    return FetchCursor{.cursor = static_cast<VariableIndex>(node.curvar),
+                       .direction = static_cast<FetchCursor::Direction>(node.direction),
+                       .count = node.how_many,
+                       .count_value = convert_optional_value(node.expr),
+                       .targets = convert_targets(node.target)};
+  }
+
+  Result<Body> convert_body(const PLpgSQL_stmt_forc& node) {
+    return make_loop(node, CursorRows{add_implicit_variable(node.var->dno, "record"),
+                                      convert_bound_opening(node.curvar, node.argquery)});
   }
 
   Result<Body> convert_body(const PLpgSQL_stmt_block& node) {

@@ -165,7 +165,6 @@ Result<OptionalStatement> convert_trigger(const CreateTrigStmt& statement) {
   constexpr unsigned kInsertBit = 4;
   TRY(reject_unsupported(
       {{statement.timing > kBeforeBit, "an INSTEAD OF trigger"},
-       {statement.transitionRels != nullptr, "REFERENCING in a trigger"},
        {statement.constrrel != nullptr, "FROM in a constraint trigger"},
        {statement.replace && statement.isconstraint, "CREATE OR REPLACE CONSTRAINT TRIGGER"}}));
   ast::CreateTrigger result{.replaces = statement.replace,
@@ -183,6 +182,16 @@ Result<OptionalStatement> convert_trigger(const CreateTrigStmt& statement) {
     if ((static_cast<unsigned>(statement.events) & (kInsertBit << static_cast<unsigned>(event))) !=
         0) {
       result.trigger.events.push_back(event);
+    }
+  }
+  for (const auto* transition : get_elements<TriggerTransition>(statement.transitionRels)) {
+    TRY(reject_unsupported({{!transition->isTable, "REFERENCING a row"}}));
+    std::string& name =
+        transition->isNew ? result.trigger.new_table_name : result.trigger.old_table_name;
+    if (!std::exchange(name, transition->name).empty()) {
+      return make_error(ErrorCode::kInvalidObjectDefinition,
+                        "{} TABLE cannot be specified multiple times",
+                        transition->isNew ? "NEW" : "OLD");
     }
   }
   if (statement.deferrable) {

@@ -42,6 +42,8 @@ struct Declaration {
   std::string type_name;
   bool is_not_null = false;
   std::optional<Sql> default_value;
+  // Has no value, and belongs to one run of its program.
+  bool is_cursor = false;
 };
 
 struct Target {
@@ -118,9 +120,40 @@ struct ArrayElements {
   Sql array;
 };
 
+struct OpenCursor {
+  VariableIndex cursor = 0;
+  Query query;
+  // For a cursor with parameters: a query whose row is assigned to them first.
+  std::optional<Sql> arguments;
+  std::vector<Target> parameters;
+};
+
+// FETCH or MOVE.
+struct FetchCursor {
+  // In the order of FetchDirection.
+  enum class Direction : std::uint8_t { kForward, kBackward, kAbsolute, kRelative };
+
+  VariableIndex cursor = 0;
+  Direction direction = Direction::kForward;
+  std::int64_t count = 1;
+  // Replaces count.
+  std::optional<Sql> count_value;
+  // Empty for MOVE.
+  std::vector<Target> targets;
+};
+
+struct CloseCursor {
+  VariableIndex cursor = 0;
+};
+
+struct CursorRows {
+  VariableIndex record = 0;
+  OpenCursor opening;
+};
+
 struct Loop {
   std::string label;
-  std::variant<WhileCondition, IntegerRange, QueryRows, ArrayElements> source;
+  std::variant<WhileCondition, IntegerRange, QueryRows, ArrayElements, CursorRows> source;
   Statements body;
 };
 
@@ -199,7 +232,7 @@ struct GetDiagnostics {
 
 struct Statement {
   std::variant<Block, Assignment, Conditional, Loop, Jump, Raise, Assertion, Command,
-               GetDiagnostics, Return, ReturnQuery>
+               GetDiagnostics, Return, ReturnQuery, OpenCursor, FetchCursor, CloseCursor>
       body;
   int line_number = 0;
 };

@@ -19,6 +19,8 @@ extern "C" {
 
 namespace quorate::plpgsql {
 
+inline constexpr Oid kRefcursorOid = 1790;
+
 // Converts PostgreSQL's packed form of an SQLSTATE.
 [[nodiscard]] ErrorCode convert_error_code(int packed_code);
 

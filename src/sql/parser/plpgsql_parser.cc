@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/functional/function_ref.h>
 #include <absl/strings/ascii.h>
+#include <dlfcn.h>
 
 #include <algorithm>
 #include <csetjmp>
@@ -30,6 +31,24 @@ void plpgsql_start_datums();
 }
 // NOLINTEND(cppcoreguidelines-avoid-non-const-global-variables)
 
+// The grammar recognizes a cursor by the OID of its type, which the library leaves zero. It calls
+// these two through the dynamic linker, so these definitions take the place of its own.
+extern "C" [[gnu::visibility("default")]] PLpgSQL_type* plpgsql_build_datatype(  // NOLINT
+    Oid oid, int32 /*typmod*/, Oid /*collation*/, TypeName* /*name*/) {
+  auto* const type = static_cast<PLpgSQL_type*>(palloc0(sizeof(PLpgSQL_type)));
+  *type = {.typname = pstrdup("UNKNOWN"), .typoid = oid, .ttype = PLPGSQL_TTYPE_SCALAR};
+  return type;
+}
+
+extern "C" [[gnu::visibility("default")]] PLpgSQL_variable* plpgsql_build_variable(  // NOLINT
+    const char* name, int line_number, PLpgSQL_type* type, bool adds_to_scope) {
+  static auto* const kLibraryFunction = reinterpret_cast<decltype(&plpgsql_build_variable)>(
+      dlsym(RTLD_NEXT, "plpgsql_build_variable"));
+  if (quorate::plpgsql::normalize_word(type->typname) == "refcursor")
+    type->typoid = quorate::plpgsql::kRefcursorOid;
+  return kLibraryFunction(name, line_number, type, adds_to_scope);
+}
+
 namespace quorate::plpgsql {
 namespace {
 
@@ -37,19 +56,9 @@ namespace {
 constexpr std::size_t kBaseStackBytes = std::size_t{1} << 20U;
 constexpr std::size_t kStackBytesPerToken = 64;
 
-bool has_declared_cursor() {
-  const std::span datums(library_datums, static_cast<std::size_t>(library_datum_count));
-  return std::ranges::any_of(datums, [](const PLpgSQL_datum* datum) {
-    return datum->dtype == PLPGSQL_DTYPE_VAR &&
-           cast_node<PLpgSQL_var>(datum).cursor_explicit_expr != nullptr;
-  });
-}
-
 // The library has no catalog, so it rejects whatever depends on the type of a variable.
 Failure convert_error(const ErrorData& error) {
   const std::string message = error.message;
-  if (has_declared_cursor() || message.ends_with("cursor or refcursor"))
-    return make_unsupported_error("a cursor in PL/pgSQL");
   if (message.starts_with("collations are not")) {
     return make_unsupported_error("COLLATE in a declaration");
   }

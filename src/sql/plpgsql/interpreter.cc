@@ -8,6 +8,7 @@
 #include "sql/binder/binder.h"
 #include "sql/parser/plpgsql_parser.h"
 #include "sql/planner/planner.h"
+#include "sql/plpgsql/cursors.h"
 #include "sql/plpgsql/reports.h"
 #include "sql/spill/row_store.h"
 #include "txn/conflict_error.h"
@@ -21,19 +22,6 @@ using PendingJump = const Jump*;
 TypedValue make_text(std::string_view text) {
   return {Value::from_string(text), {TypeId::kText}};
 }
-
-// The rows of a query that has run to its end.
-struct StoredRows {
-  explicit StoredRows(const MemoryLimits& memory_limits) : limits(memory_limits) {}
-
-  [[nodiscard]] std::size_t get_row_count() const { return rows ? rows->get_row_count() : 0; }
-
-  MemoryLimits limits;
-  MemoryAccount memory{limits};
-  // Null if there is no row.
-  std::unique_ptr<RowStore> rows;
-  Columns columns;
-};
 
 class Interpreter {
  public:
@@ -130,6 +118,10 @@ class Interpreter {
 
   Result<void> declare_variable(VariableIndex index) {
     const Declaration& declaration = program_.variables[index];
+    if (declaration.is_cursor) {
+      cursors_.declare_cursor(index);
+      return {};
+    }
     const std::shared_ptr<TypeCache> cache = variables_.get_type_cache();
     auto entry = cache->declared_types.find(index);
     // variable%TYPE can name a polymorphic parameter.
@@ -171,11 +163,13 @@ class Interpreter {
 
   Result<PendingJump> execute_with_handlers(const Block& block) {
     PendingJump jump = nullptr;
+    const std::uint64_t opening_count = cursors_.get_opening_count();
     std::optional<Error> error = TRY(context_.nested->run_subtransaction([&]() -> Result<void> {
       jump = TRY(execute_statements(block.body));
       return {};
     }));
     if (!error) return jump;
+    cursors_.close_cursors_since(opening_count);
     const ErrorFields& fields = *error->operator->();
     const auto handler = std::ranges::find_if(block.handlers, [&](const Handler& candidate) {
       return handles_error(candidate, fields.code);
@@ -270,13 +264,17 @@ class Interpreter {
     return {};
   }
 
+  Result<void> store_all_rows(const Query& query, StoredRows& output) {
+    TRY(store_rows(query, /*needs_all_rows=*/true, output));
+    if (output.columns) return {};
+    return make_error(ErrorCode{pack_sqlstate("42P11")},
+                      "the statement of FOR or OPEN returns no rows");
+  }
+
   // The rows are computed first, so that the query does not see the writes of the body.
   Result<PendingJump> execute_loop(const Loop& loop, const QueryRows& source) {
     StoredRows stored(context_.get_memory_limits(MemoryUse::kQuery));
-    TRY(store_rows(source.query, /*needs_all_rows=*/true, stored));
-    if (!stored.columns) {
-      return make_error(ErrorCode{pack_sqlstate("42P11")}, "the statement of FOR returns no rows");
-    }
+    TRY(store_all_rows(source.query, stored));
     if (!stored.rows) TRY(variables_.assign_row(source.targets, stored.columns, {}));
     return run_iterations(loop, [&](std::size_t count) -> Result<bool> {
       if (count == stored.get_row_count()) return false;
@@ -297,6 +295,63 @@ class Interpreter {
       TRY(variables_.assign_value(source.target, {array.value.get_array()[count], type}));
       return true;
     });
+  }
+
+  Result<PendingJump> execute_loop(const Loop& loop, const CursorRows& source) {
+    const VariableIndex cursor = source.opening.cursor;
+    TRY(execute_body(source.opening));
+    TRY(variables_.declare_variable(source.record, {TypeId::kRecord}));
+    const FetchCursor fetch{.cursor = cursor, .targets = {{.variable = source.record}}};
+    PendingJump jump = TRY(run_iterations(
+        loop, [&](std::size_t) -> Result<bool> { return TRY(fetch_row(fetch)) > 0; }));
+    TRY(cursors_.close_cursor(cursor));
+    return jump;
+  }
+
+  // --- Cursors ---
+
+  Result<PendingJump> execute_body(const OpenCursor& opening) {
+    TRY(cursors_.check_not_open(opening.cursor));
+    if (opening.arguments) {
+      std::vector<Value> arguments;
+      const NestedResult result =
+          TRY(sql_.execute_sql(*opening.arguments, [&](std::span<const Value> row) -> Result<bool> {
+            arguments.assign(row.begin(), row.end());
+            return false;
+          }));
+      TRY(variables_.assign_row(opening.parameters, result.columns, arguments));
+    }
+    auto stored = std::make_unique<StoredRows>(context_.get_memory_limits(MemoryUse::kQuery));
+    TRY(store_all_rows(opening.query, *stored));
+    cursors_.open_cursor(opening.cursor, std::move(stored));
+    return nullptr;
+  }
+
+  // Returns the value of ROW_COUNT.
+  Result<std::uint64_t> fetch_row(const FetchCursor& fetch) {
+    std::int64_t count = fetch.count;
+    if (fetch.count_value) {
+      const Value value = TRY(sql_.evaluate_as(*fetch.count_value, TypeId::kInt4));
+      if (value.is_null())
+        return make_error(ErrorCode::kNullValueNotAllowed, "the cursor position is NULL");
+      count = value.get_integer();
+    }
+    const CursorSet::FetchResult result =
+        TRY(cursors_.move_cursor(fetch.cursor, fetch.direction, count));
+    if (!fetch.targets.empty())
+      TRY(variables_.assign_row(fetch.targets, result.columns, result.row));
+    return result.row_count;
+  }
+
+  Result<PendingJump> execute_body(const FetchCursor& fetch) {
+    row_count_ = TRY(fetch_row(fetch));
+    TRY(set_found(row_count_ > 0));
+    return nullptr;
+  }
+
+  Result<PendingJump> execute_body(const CloseCursor& closing) {
+    TRY(cursors_.close_cursor(closing.cursor));
+    return nullptr;
   }
 
   // --- Simple statements ---
@@ -415,6 +470,7 @@ class Interpreter {
   Variables& variables_;
   ResultBuilder& result_;
   SqlRunner sql_;
+  CursorSet cursors_{program_};
   std::optional<TypedValue> returned_value_;
   // Those of the enclosing blocks, in the order of their declarations.
   std::vector<VariableIndex> visible_variables_ = program_.parameter_variables;

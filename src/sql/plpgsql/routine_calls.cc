@@ -135,6 +135,7 @@ Result<Value> run_body(SessionContext& context, const RoutineSchema& routine,
   const std::shared_ptr<CompiledProgram> compiled =
       TRY(cache->get_program(catalog, routine, trigger == nullptr ? 0 : trigger->table->id));
   const Program& program = compiled->program;
+  context.statement->trigger_call = trigger;
   RoutineScope scope(context, routine);
   TRY(scope.apply_settings());
   Variables variables(context, program, compiled->types);

@@ -63,6 +63,13 @@ bool accepts_variables(const ParsedStatement& statement) {
          (definition != nullptr && std::holds_alternative<ast::CreateTableAs>(definition->body));
 }
 
+// Returns the names of the old and the new transition table of the running routine, or empty ones.
+std::pair<std::string_view, std::string_view> get_transition_names(const SessionContext& context) {
+  const TriggerCall* const call = context.statement->trigger_call;
+  if (call == nullptr) return {};
+  return {call->trigger->old_table_name, call->trigger->new_table_name};
+}
+
 // Returns whether plan only computes one value, without a side effect.
 bool is_plain_expression(const Plan& plan) {
   const auto* values = plan.query.root.get_if<plan::ValuesScan>();
@@ -88,15 +95,21 @@ struct BoundSql {
   std::vector<Source> parameters;
   // The columns that the named variables had. Other ones need another plan.
   std::vector<std::tuple<VariableIndex, Columns, TypeId>> dependencies;
+  // Several triggers can share a program. See get_transition_names.
+  std::pair<std::string, std::string> transition_names;
   // Of the last execution.
   std::shared_ptr<PreparedStatement> prepared;
   std::shared_ptr<CachedPlan> plan;
   bool is_plain_expression = false;
 };
 
+Result<NestedResult> SqlRunner::execute_sql(const Sql& sql, RowConsumer consume_row) {
+  return execute_bound_sql(*TRY(get_bound_sql(sql)), consume_row);
+}
+
 Result<NestedResult> SqlRunner::execute_query(const Query& query, RowConsumer consume_row) {
   return query.is_dynamic ? execute_dynamic_query(query, consume_row)
-                          : execute_bound_sql(*TRY(get_bound_sql(query.sql)), consume_row);
+                          : execute_sql(query.sql, consume_row);
 }
 
 Result<TypedValue> SqlRunner::evaluate_value(const Sql& expression) {
@@ -260,9 +273,13 @@ Result<BoundSql> SqlRunner::bind_sql(const Sql& sql) const {
   using enum NamedParameter::Kind;
   BoundSql bound{.names = {.conflict_policy = program_.conflict_policy}};
   std::vector<NamedParameter>& entries = bound.names.entries;
-  std::vector<Type> types;
+  std::vector<Type>& types = bound.names.declared_types;
   const WordSet words(sql.text);
   const auto add_variable = [&](VariableIndex index, const std::string& name) {
+    if (program_.variables[index].is_cursor) {
+      entries.push_back({.name = name, .kind = kCursor});
+      return;
+    }
     const Variable& variable = variables_.get_variable(index);
     bound.dependencies.emplace_back(index, variable.columns, variable.row_type);
     NamedParameter entry{.name = name,
@@ -276,8 +293,7 @@ Result<BoundSql> SqlRunner::bind_sql(const Sql& sql) const {
     for (std::size_t field_index = 0; field_index < variable.values.size(); ++field_index) {
       const ResultColumn& field = (*variable.columns)[field_index];
       bound.parameters.push_back({index, field_index});
-      // The assignment has checked the constraints of a domain.
-      types.push_back(field.type.get_base_type());
+      types.push_back(field.type);
       entry.field_names.push_back(field.name);
     }
     if (variable.kind == Variable::Kind::kRow) {
@@ -291,7 +307,7 @@ Result<BoundSql> SqlRunner::bind_sql(const Sql& sql) const {
     const Variable& variable = variables_.get_variable(index);
     bound.dependencies.emplace_back(index, variable.columns, variable.row_type);
     bound.parameters.push_back({index, 0, BoundSql::Source::Part::kWholeValue});
-    types.push_back(TRY(variables_.get_value(index)).type.get_base_type());
+    types.push_back(TRY(variables_.get_value(index)).type);
     ++bound.names.argument_count;
   }
   std::size_t block_start = 0;
@@ -308,14 +324,21 @@ Result<BoundSql> SqlRunner::bind_sql(const Sql& sql) const {
   std::vector<ast::Statement> statements = TRY(parse_statements(sql.text));
   if (statements.size() != 1)
     return make_error(ErrorCode::kSyntaxError, "expected exactly one statement");
+  // The assignment has checked the constraints of a domain.
+  std::vector<Type> base_types;
+  std::ranges::transform(types, std::back_inserter(base_types), &Type::get_base_type);
   bound.statement =
       std::make_shared<ParsedStatement>(std::make_shared<const std::string>(sql.text),
-                                        std::move(statements.front()), std::move(types));
+                                        std::move(statements.front()), std::move(base_types));
+  bound.transition_names = get_transition_names(context_);
   bound.accepts_variables = accepts_variables(*bound.statement);
   return bound;
 }
 
 bool SqlRunner::is_current(const BoundSql& bound) const {
+  const auto [old_name, new_name] = get_transition_names(context_);
+  if (bound.transition_names.first != old_name || bound.transition_names.second != new_name)
+    return false;
   return std::ranges::all_of(bound.dependencies, [&](const auto& dependency) {
     const auto& [index, columns, row_type] = dependency;
     const Variable& variable = variables_.get_variable(index);

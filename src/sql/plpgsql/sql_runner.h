@@ -32,6 +32,7 @@ class SqlRunner {
 
   // Returns the plan of a query without running it, or null for another statement.
   Result<std::shared_ptr<const Plan>> plan_sql(const Sql& sql);
+  Result<NestedResult> execute_sql(const Sql& sql, RowConsumer consume_row);
   Result<NestedResult> execute_query(const Query& query, RowConsumer consume_row);
   // Returns the columns of the last statement that has started, even if it has then failed.
   [[nodiscard]] const Columns& get_last_columns() const { return last_columns_; }

@@ -408,6 +408,13 @@ void add_catalog_functions(SystemObjects& objects) {
   // There are no comments on shared objects, and no statistics objects.
   add_overloads(objects, "shobj_description", {{kOid, kName}}, kText, return_null);
   add_overloads(objects, "pg_get_statisticsobjdef_columns", {{kOid}}, kText, return_null);
+  // Nor objects of these kinds.
+  for (const char* name :
+       {"pg_operator_is_visible", "pg_opfamily_is_visible", "pg_conversion_is_visible",
+        "pg_statistics_obj_is_visible", "pg_ts_config_is_visible", "pg_ts_dict_is_visible",
+        "pg_ts_parser_is_visible", "pg_ts_template_is_visible"}) {
+    add_overloads(objects, name, {{kOid}}, kBool, return_null);
+  }
   add_overloads(objects, "pg_relation_is_publishable", {{kRegclass}}, kBool,
                 evaluate_relation_is_publishable);
 }

@@ -168,7 +168,11 @@ void add_pg_tablespace(SystemObjects& objects) {
   add_virtual_table<NamedObject>(
       objects, {1213, "pg_tablespace"},
       [](const StatementContext& /*context*/) { return std::vector{kDefaultTablespace}; },
-      {{"oid", kOid, &NamedObject::id}, {"spcname", kName, &NamedObject::name}});
+      {{"oid", kOid, &NamedObject::id},
+       {"spcname", kName, &NamedObject::name},
+       {"spcowner", kOid, kSuperuserId},
+       {"spcacl", kTextArray, std::nullopt},
+       {"spcoptions", kTextArray, std::nullopt}});
 }
 
 std::vector<NamedObject> list_databases(const StatementContext& context) {

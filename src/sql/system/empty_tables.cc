@@ -24,7 +24,9 @@ constexpr auto kEmptyTables = std::to_array<EmptyTable>({
     {2602, "pg_amop", "oid amopfamily"},
     {2603, "pg_amproc", "oid amprocfamily"},
     {1261, "pg_auth_members", "roleid member grantor admin_option:bool"},
-    {2607, "pg_conversion", "oid conname:name connamespace conowner"},
+    {2607, "pg_conversion",
+     "oid conname:name connamespace conowner conforencoding:int4 contoencoding:int4 "
+     "condefault:bool"},
     {826, "pg_default_acl", "oid defaclrole defaclnamespace defaclobjtype:char defaclacl:text[]"},
     {3466, "pg_event_trigger",
      "oid evtname:name evtevent:name evtowner evtfoid:regproc evtenabled:char evttags:text[]"},
@@ -39,7 +41,7 @@ constexpr auto kEmptyTables = std::to_array<EmptyTable>({
     {2995, "pg_largeobject_metadata", "oid lomowner lomacl:text[]"},
     {12004, "pg_matviews", "schemaname:name matviewname:name definition:text"},
     {2617, "pg_operator",
-     "oid oprname:name oprnamespace oprowner oprkind:char oprleft oprright oprcode"},
+     "oid oprname:name oprnamespace oprowner oprkind:char oprleft oprright oprresult oprcode"},
     {2753, "pg_opfamily", "oid opfmethod opfname:name opfnamespace opfowner"},
     {12242, "pg_policies",
      "schemaname:name tablename:name policyname:name permissive:text roles:name[] cmd:text "
@@ -55,9 +57,11 @@ constexpr auto kEmptyTables = std::to_array<EmptyTable>({
     {3381, "pg_statistic_ext",
      "oid stxrelid stxname:name stxnamespace stxowner stxstattarget:int4 stxkind:char[]"},
     {6100, "pg_subscription",
-     "oid subdbid subname:name subowner subbinary:bool substream:bool subtwophasestate:char "
+     "oid subdbid subname:name subowner subenabled:bool subbinary:bool substream:bool "
+     "subtwophasestate:char "
      "subdisableonerr:bool subconninfo:text subslotname:name subsynccommit:text "
      "subpublications:text[]"},
+    {12338, "pg_user_mappings", "umid srvid srvname:name umuser usename:name umoptions:text[]"},
     {3576, "pg_transform", "oid trftype trflang trffromsql trftosql"},
     {3602, "pg_ts_config", "oid cfgname:name cfgnamespace cfgowner cfgparser"},
     {3600, "pg_ts_dict",

@@ -150,6 +150,11 @@ std::string RoutineFormatter::format_trigger(const TableSchema& table, const Tri
         trigger.timing == ConstraintTiming::kNotDeferrable ? "NOT " : "",
         trigger.timing == ConstraintTiming::kInitiallyDeferred ? "DEFERRED" : "IMMEDIATE");
   }
+  if (trigger.has_transition_table()) sql += "REFERENCING ";
+  if (!trigger.old_table_name.empty())
+    sql += fmt::format("OLD TABLE AS {} ", quote_identifier(trigger.old_table_name));
+  if (!trigger.new_table_name.empty())
+    sql += fmt::format("NEW TABLE AS {} ", quote_identifier(trigger.new_table_name));
   sql += trigger.is_for_each_row ? "FOR EACH ROW " : "FOR EACH STATEMENT ";
   if (!trigger.condition_sql.empty())
     sql += fmt::format("WHEN ({}) ", format_stored_sql(trigger.condition_sql));

@@ -311,7 +311,14 @@ void add_pg_trigger(SystemObjects& objects) {
        {"tginitdeferred", kBool,
         [](const Item& item) { return item.timing == ConstraintTiming::kInitiallyDeferred; }},
        {"tgnargs", kInt2, [](const Item& item) { return item.arguments.size(); }},
-       {"tgattr", kInt2Vector, list_attribute_numbers}});
+       {"tgattr", kInt2Vector, list_attribute_numbers},
+       {"tgoldtable", kName,
+        [](const Item& item) {
+          return make_optional_if(!item.old_table_name.empty(), item.old_table_name);
+        }},
+       {"tgnewtable", kName, [](const Item& item) {
+          return make_optional_if(!item.new_table_name.empty(), item.new_table_name);
+        }}});
   for (const std::vector<Type>& types : {std::vector<Type>{Type{kOid}}, {{kOid}, {kBool}}}) {
     objects.add_function({.name = "pg_get_triggerdef",
                           .argument_types = types,

@@ -31,6 +31,7 @@ TableTriggers::TableTriggers(const TableSchema& table, TriggerEvent event,
         std::ranges::none_of(trigger.column_ids, is_updated))
       continue;
     triggers_.push_back({.schema = &trigger});
+    has_transition_table_ |= trigger.has_transition_table();
     (trigger.is_before ? has_before_row_triggers_ : has_after_row_triggers_) |=
         trigger.is_for_each_row;
   }
@@ -68,6 +69,8 @@ Result<Value> TableTriggers::fire_before_row(StatementContext& context, const Va
 
 Result<void> TableTriggers::queue_after_row(StatementContext& context, const Value& old_row,
                                             const Value& new_row) {
+  if (has_transition_table_)
+    TRY(open_queue(context).add_transition_row({table_, nullptr, event_, old_row, new_row}));
   for (Trigger& trigger : triggers_) {
     if (trigger.schema->is_before || !trigger.schema->is_for_each_row) continue;
     const TriggerCall call{table_, trigger.schema, event_, old_row, new_row};

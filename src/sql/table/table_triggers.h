@@ -18,8 +18,9 @@ class TableTriggers {
   TableTriggers(const TableSchema& table, TriggerEvent event, ColumnMask updated_columns = {});
 
   [[nodiscard]] bool is_empty() const { return triggers_.empty(); }
+  // A trigger with a transition table counts as an AFTER row trigger.
   [[nodiscard]] bool has_row_triggers(bool is_before) const {
-    return is_before ? has_before_row_triggers_ : has_after_row_triggers_;
+    return is_before ? has_before_row_triggers_ : has_after_row_triggers_ || has_transition_table_;
   }
 
   // Fires the BEFORE STATEMENT triggers and records the change in TriggerQueue::changes, unless the
@@ -52,6 +53,7 @@ class TableTriggers {
   std::vector<Trigger> triggers_;
   bool has_before_row_triggers_ = false;
   bool has_after_row_triggers_ = false;
+  bool has_transition_table_ = false;
 };
 
 }  // namespace quorate

@@ -105,11 +105,23 @@ Result<void> create_session_tables(SqlClient& client) {
     END $$;
     CREATE CONSTRAINT TRIGGER announce AFTER INSERT ON announcements INITIALLY DEFERRED
       FOR EACH ROW EXECUTE FUNCTION announce();
+    CREATE TABLE announcement_copies (number bigint);
+    CREATE FUNCTION copy_announcements() RETURNS trigger LANGUAGE plpgsql AS $$
+      DECLARE numbers CURSOR FOR TABLE inserted;
+    BEGIN
+      FOR entry IN numbers LOOP INSERT INTO announcement_copies VALUES (entry.number); END LOOP;
+      RETURN NULL;
+    END $$;
+    CREATE TRIGGER copy_rows AFTER INSERT ON announcements REFERENCING NEW TABLE inserted
+      EXECUTE FUNCTION copy_announcements();
   END $schema$)"));
   return {};
 }
 
 Result<void> verify_session_tables(SqlClient& client) {
+  TRY(expect_no_rows(client,
+                     "(TABLE announcements EXCEPT ALL TABLE announcement_copies) UNION ALL (TABLE "
+                     "announcement_copies EXCEPT ALL TABLE announcements)"));
   return expect_no_rows(client, "SELECT number FROM tickets GROUP BY 1 HAVING count(number) > 1");
 }
 

@@ -282,3 +282,18 @@ SELECT * FROM gauge ORDER BY id;
 
 CREATE FUNCTION with_defaults(a int, b int = 1, c bool = true) RETURNS int LANGUAGE sql AS 'SELECT a';
 SELECT pg_get_expr(proargdefaults, 0) FROM pg_proc WHERE proname IN ('with_defaults', 'try_gauge') ORDER BY proname;
+
+CREATE DOMAIN overload_weight AS int;
+CREATE DOMAIN overload_label AS text;
+CREATE FUNCTION get_overload(overload_weight) RETURNS text LANGUAGE sql AS $$ SELECT 'weight' $$;
+CREATE FUNCTION get_overload(int) RETURNS text LANGUAGE sql AS $$ SELECT 'int' $$;
+CREATE FUNCTION get_overload(text, int) RETURNS text LANGUAGE sql AS $$ SELECT 'text' $$;
+CREATE FUNCTION get_overload(overload_label, int) RETURNS text LANGUAGE sql AS $$ SELECT 'label' $$;
+SELECT get_overload(1::overload_weight), get_overload(1), get_overload('a', 1), get_overload('a'::overload_label, 1), get_overload('a'::overload_label, 1::overload_weight);
+DO $$ DECLARE weight overload_weight := 1; BEGIN ASSERT get_overload(weight) = 'weight'; END $$;
+CREATE FUNCTION forward_overload(weight overload_weight) RETURNS text LANGUAGE sql AS $$ SELECT get_overload($1) || get_overload(weight) $$;
+SELECT forward_overload(1);
+
+-- errors
+SELECT get_overload(1::smallint);
+SELECT get_overload('1');

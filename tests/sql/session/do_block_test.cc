@@ -116,6 +116,10 @@ TEST_F(DoBlockTest, MutatedProgramsFailWithoutAnInternalError) {
           "DECLARE c NO SCROLL CURSOR ( a int ) FOR SELECT 1 ; BEGIN OPEN c ( 1 ) ; FETCH c INTO a "
           "; MOVE c ; CLOSE c ; RETURN NEXT a ; RETURN QUERY SELECT ; END",
           ' '),
+      absl::StrSplit(
+          "DECLARE c CURSOR ( a int ) FOR SELECT a ; u refcursor ; b int ; BEGIN FOR r IN c ( a := "
+          "1 ) LOOP OPEN u FOR EXECUTE 'SELECT' ; FETCH ABSOLUTE 1 FROM u INTO b ; END LOOP ; END",
+          ' '),
       absl::StrSplit("<<l>> DECLARE a text ; BEGIN FOR i IN 1 .. 2 LOOP CASE i WHEN 1 THEN EXIT l "
                      "; END CASE ; END LOOP ; FOREACH a IN ARRAY '{}'::int[] LOOP END LOOP ; "
                      "EXECUTE 'SELECT' INTO l.a USING 1 ; END",

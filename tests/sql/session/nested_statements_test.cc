@@ -65,7 +65,7 @@ TEST_F(NestedStatementTest, UnsupportedUsesFail) {
         "ALTER FUNCTION twice RENAME TO double",
         "CREATE FUNCTION twice(int8) RETURNS int LANGUAGE sql AS 'SELECT 1'",
         "SELECT lower('A'::varchar)", "CREATE FUNCTION one() RETURNS int RETURN 1",
-        "CREATE TRIGGER a AFTER INSERT ON depots REFERENCING NEW TABLE n EXECUTE FUNCTION f()"}) {
+        "CREATE TRIGGER a AFTER INSERT ON depots REFERENCING NEW ROW n EXECUTE FUNCTION f()"}) {
     EXPECT_THAT(session_.execute_query(sql), has_responses("ERROR 0A000")) << sql;
   }
 }

@@ -1,0 +1,59 @@
+#include "sql/plpgsql/cursors.h"
+
+#include <algorithm>
+#include <cstdlib>
+#include <ranges>
+
+namespace quorate::plpgsql {
+
+Result<void> CursorSet::check_not_open(VariableIndex cursor) const {
+  const auto entry = cursors_.find(cursor);
+  if (entry == cursors_.end() || !entry->second.rows) return {};
+  return make_error(ErrorCode::kDuplicateCursor, R"(cursor "{}" already in use)",
+                    program_.variables[cursor].name);
+}
+
+void CursorSet::open_cursor(VariableIndex cursor, std::unique_ptr<StoredRows> rows) {
+  cursors_[cursor] = {.rows = std::move(rows), .opening_number = ++opening_count_};
+}
+
+Result<CursorSet::FetchResult> CursorSet::move_cursor(VariableIndex cursor,
+                                                      FetchCursor::Direction direction,
+                                                      std::int64_t count) {
+  using enum FetchCursor::Direction;
+  State& state = *TRY(get_open_state(cursor));
+  const auto end = static_cast<std::int64_t>(state.rows->get_row_count()) + 1;
+  count = std::clamp(direction == kBackward ? -count : count, -end, end);
+  std::int64_t origin = state.position;
+  if (direction == kAbsolute) origin = count < 0 ? end : 0;
+  state.position = std::clamp<std::int64_t>(origin + count, 0, end);
+  const bool is_on_row = state.position != 0 && state.position != end;
+  FetchResult result{.row_count = is_on_row ? 1U : 0U, .columns = state.rows->columns};
+  // These two count the rows that they pass.
+  if ((direction == kForward || direction == kBackward) && state.position != origin)
+    result.row_count += std::abs(state.position - origin) - 1;
+  if (is_on_row) result.row = TRY(state.rows->rows->read_row(state.position - 1));
+  return result;
+}
+
+Result<void> CursorSet::close_cursor(VariableIndex cursor) {
+  TRY(get_open_state(cursor))->rows.reset();
+  return {};
+}
+
+void CursorSet::close_cursors_since(std::uint64_t opening_count) {
+  for (State& state : std::views::values(cursors_)) {
+    if (state.opening_number > opening_count) state.rows.reset();
+  }
+}
+
+Result<CursorSet::State*> CursorSet::get_open_state(VariableIndex cursor) {
+  const std::string& name = program_.variables[cursor].name;
+  const auto entry = cursors_.find(cursor);
+  if (entry == cursors_.end())
+    return make_error(ErrorCode::kNullValueNotAllowed, R"(cursor variable "{}" is null)", name);
+  if (entry->second.rows) return &entry->second;
+  return make_error(ErrorCode::kInvalidCursorName, R"(cursor "{}" does not exist)", name);
+}
+
+}  // namespace quorate::plpgsql

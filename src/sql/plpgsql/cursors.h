@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "sql/parser/plpgsql_ast.h"
+#include "sql/plpgsql/variables.h"
+#include "sql/spill/row_store.h"
+
+namespace quorate::plpgsql {
+
+// The rows of a query that has run to its end.
+struct StoredRows {
+  explicit StoredRows(const MemoryLimits& memory_limits) : limits(memory_limits) {}
+
+  [[nodiscard]] std::size_t get_row_count() const { return rows ? rows->get_row_count() : 0; }
+
+  MemoryLimits limits;
+  MemoryAccount memory{limits};
+  // Null if there is no row.
+  std::unique_ptr<RowStore> rows;
+  Columns columns;
+};
+
+// The cursors of one run of a program.
+class CursorSet {
+ public:
+  struct FetchResult {
+    // The result of ROW_COUNT.
+    std::uint64_t row_count = 0;
+    Columns columns;
+    // Empty unless the cursor is on a row. Valid until the next call on the set.
+    std::span<const Value> row;
+  };
+
+  explicit CursorSet(const Program& program) : program_(program) {}
+
+  // Makes the cursor one that has never been opened.
+  void declare_cursor(VariableIndex cursor) { cursors_.erase(cursor); }
+  [[nodiscard]] Result<void> check_not_open(VariableIndex cursor) const;
+  void open_cursor(VariableIndex cursor, std::unique_ptr<StoredRows> rows);
+  Result<FetchResult> move_cursor(VariableIndex cursor, FetchCursor::Direction direction,
+                                  std::int64_t count);
+  Result<void> close_cursor(VariableIndex cursor);
+
+  [[nodiscard]] std::uint64_t get_opening_count() const { return opening_count_; }
+  // opening_count is an earlier result of get_opening_count.
+  void close_cursors_since(std::uint64_t opening_count);
+
+ private:
+  struct State {
+    // Null once closed.
+    std::unique_ptr<StoredRows> rows;
+    // Zero before the first row, and one more than the row count after the last.
+    std::int64_t position = 0;
+    std::uint64_t opening_number = 0;
+  };
+
+  Result<State*> get_open_state(VariableIndex cursor);
+
+  const Program& program_;
+  std::map<VariableIndex, State> cursors_;
+  std::uint64_t opening_count_ = 0;
+};
+
+}  // namespace quorate::plpgsql
