@@ -52,8 +52,7 @@ TEST(ControlClientTest, StallOfTheClientDoesNotCountAgainstTheNode) {
   static constexpr Duration kTimeout = 3s;
   const PortRange ports;
   const NodeConfig node{.id = NodeId{1}, .address = ports.get_address(1)};
-  const auto previous_handler =
-      std::signal(SIGUSR1, [](int) { poll(nullptr, 0, kTimeout / 1ms); });
+  const auto previous_handler = std::signal(SIGUSR1, [](int) { poll(nullptr, 0, kTimeout / 1ms); });
   std::latch is_listening(1);
   const std::jthread server([&, client_thread = pthread_self()](const std::stop_token& stop) {
     EpollEventLoop loop;
