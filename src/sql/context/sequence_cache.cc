@@ -628,8 +628,9 @@ Result<SequenceCache::Range> SequenceCache::reserve_range(const SequenceSchema& 
               .batch_number = batch_number_};
   SpareSequenceRanges& spare_ranges = context_.shared.writer.spare_sequence_ranges;
   std::optional<SequenceCounter> first_counter;
-  // Set by the first collision.
-  std::optional<bool> reserves_spare_ranges;
+  // The last has_collided that spare_ranges has recorded for this reservation.
+  std::optional<bool> recorded_collision;
+  bool reserves_spare_ranges = false;
   std::optional<SpareSequenceRanges::Start> spare_start;
   const auto reserve_values = [&](Transaction& transaction) -> Result<void> {
     // RESTART and DROP erase the old counter, which would then read as a new one. So the definition
@@ -646,13 +647,17 @@ Result<SequenceCache::Range> SequenceCache::reserve_range(const SequenceSchema& 
     const bool is_contended = counter != first_counter;
     range.size = choose_range_size(range, state, is_contended);
     spare_start.reset();
-    if (is_contended && caller == SequenceCaller::kColumnDefault && range.size == kMaxRangeSize &&
+    if (caller == SequenceCaller::kColumnDefault &&
+        choose_range_size(range, state, /*is_contended=*/true) == kMaxRangeSize &&
         has_room_for_spare_ranges(range.usable_parameters, range.next_value)) {
-      if (!reserves_spare_ranges) {
-        reserves_spare_ranges =
-            spare_ranges.record_collision(range.parameters, context_.shared.loop.get_time());
+      // The growing ranges of one bulk load are no sign of further connections.
+      if ((is_contended || state.range.size <= 1) &&
+          std::exchange(recorded_collision, is_contended) != is_contended) {
+        reserves_spare_ranges |= spare_ranges.record_reservation(range.parameters, is_contended,
+                                                                 context_.shared.loop.get_time());
       }
-      if (*reserves_spare_ranges) {
+      if (reserves_spare_ranges) {
+        range.size = kMaxRangeSize;
         spare_start = {range.next_value, counter.generation, range.schema_version};
         range.next_value += kSpareValueCount * range.parameters.increment;
       }

@@ -20,9 +20,12 @@ class SpareSequenceRanges {
  public:
   static constexpr std::int64_t kRangeSize = 8192;
   static constexpr std::int64_t kRangeCount = 256;
-  // This many reservations of the writer must collide within kLifetime.
+  // The reservations of the writer must reach this cost within kLifetime of a collision. One
+  // without a collision costs 1, and kMinCollisionCount collisions suffice.
+  static constexpr int kMinCost = 16;
   static constexpr int kMinCollisionCount = 4;
-  // Afterwards the remaining ranges are lost, and new sessions continue after all reserved values.
+  // If no session takes a range for this long, the remaining ranges are lost, and new sessions
+  // continue after all reserved values.
   static constexpr Duration kLifetime = std::chrono::seconds(1);
 
   // The start of one or more ranges.
@@ -33,9 +36,10 @@ class SpareSequenceRanges {
     std::uint64_t schema_version = 0;
   };
 
-  // Records that a reservation has lost to another one. If this returns true, the caller should
-  // reserve kRangeCount ranges and call add_ranges.
-  [[nodiscard]] bool record_collision(const SequenceParameters& parameters, MonotonicTime now);
+  // Call when a reservation starts, and again with has_collided when it first loses to another one.
+  // If this returns true, the caller should reserve kRangeCount ranges and call add_ranges.
+  [[nodiscard]] bool record_reservation(const SequenceParameters& parameters, bool has_collided,
+                                        MonotonicTime now);
 
   // Requires that the reservation has committed.
   void add_ranges(const SequenceParameters& parameters, Start start);
@@ -49,7 +53,7 @@ class SpareSequenceRanges {
   // Erased when its last range is taken.
   struct Entry {
     MonotonicTime expiry_time;
-    int collision_count = 0;
+    int cost = 0;
     SequenceParameters parameters;
     Start next;
     std::int64_t range_count = 0;

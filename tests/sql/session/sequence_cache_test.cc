@@ -85,9 +85,9 @@ class SpareRangeTest : public SequenceCacheTest {
   }
 
   // Makes reservations of database_ collide until one takes spare ranges. Returns its own value.
-  std::int64_t collide_reservations() {
+  std::int64_t collide_reservations(int collision_count = SpareSequenceRanges::kMinCollisionCount) {
     std::int64_t value = 0;
-    for (int count = 0; count < SpareSequenceRanges::kMinCollisionCount; ++count) {
+    for (int count = 0; count < collision_count; ++count) {
       TestSession session(database_);
       session.run_statements("BEGIN");
       run_before_commit([&] { peer_value_ = std::stoll(generate_values(peer_, 1).front()); });
@@ -148,6 +148,28 @@ TEST_F(SpareRangeTest, UnusedOnesExpire) {
   const std::int64_t newest_value = collide_reservations();
   loop_.advance(SpareSequenceRanges::kLifetime);
   EXPECT_EQ(insert_in_new_session(), newest_value + kRangeSize);
+}
+
+TEST_F(SpareRangeTest, EachUseExtendsTheirLifetime) {
+  collide_reservations();
+  for (int count = 0; count < 4; ++count) {
+    loop_.advance(SpareSequenceRanges::kLifetime / 2);
+    EXPECT_EQ(insert_in_new_session(), peer_value_ + 1 + count * kRangeSize);
+  }
+}
+
+TEST_F(SpareRangeTest, NewSessionsReserveThemOnlyAfterACollision) {
+  constexpr int kSessionCount = SpareSequenceRanges::kMinCost;
+  for (int value = 1; value <= 2 * kSessionCount; ++value) {
+    ASSERT_EQ(insert_in_new_session(), value);
+  }
+  collide_reservations(/*collision_count=*/1);
+  for (int count = 0; count < kSessionCount; ++count) {
+    insert_in_new_session();
+  }
+  const Transcript last_value = session_.select_rows("SELECT last_value FROM ids");
+  insert_in_new_session();
+  EXPECT_EQ(session_.select_rows("SELECT last_value FROM ids"), last_value);
 }
 
 TEST_F(SpareRangeTest, SequenceWithFewRemainingValuesHasNone) {
