@@ -1,5 +1,7 @@
 #include "txn/maintenance/maintenance_queue.h"
 
+#include "page/page_map.h"
+
 namespace quorate {
 namespace {
 
@@ -23,7 +25,16 @@ void MaintenanceQueue::report_missing_separator(const Separator& separator) {
   }
 }
 
+bool MaintenanceQueue::try_mark_reported(PageId page) {
+  std::atomic<PageId>& entry =
+      reported_pages_.at((hash_page(page) >> 32U) % reported_pages_.size());
+  return entry.load(std::memory_order_relaxed) != page && entry.exchange(page) != page;
+}
+
 void MaintenanceQueue::start_report_period() {
+  for (std::atomic<PageId>& entry : reported_pages_) {
+    entry.store(PageId::kNone, std::memory_order_relaxed);
+  }
   for (const Separator& separator : earlier_reports_) {
     add_separator(separator);
   }

@@ -3,6 +3,8 @@
 #include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <array>
+#include <atomic>
 #include <string>
 #include <vector>
 
@@ -37,6 +39,8 @@ class MaintenanceQueue {
   // The writer that made a split normally adds its separator at once, and others would only compete
   // with it for the parent. So it is added only at the end of the next period.
   void report_missing_separator(const Separator& separator);
+  // Thread-safe. Returns false if the separator of page has probably been reported in this period.
+  [[nodiscard]] bool try_mark_reported(PageId page);
   void start_report_period();
 
   // Grouped by tree.
@@ -64,6 +68,8 @@ class MaintenanceQueue {
   WorkQueue<TreeKey> contention_splits_{/*max_item_count=*/65'536, /*max_batch_size=*/4096};
   WorkQueue<TreeKey> scanned_empty_leaves_{/*max_item_count=*/4096, /*max_batch_size=*/16};
   absl::btree_map<PageId, std::uint32_t> empty_leaf_scan_counts_;
+  // Indexed by a hash of the page.
+  std::array<std::atomic<PageId>, 4096> reported_pages_{};
   absl::btree_set<Separator> recent_reports_;
   absl::btree_set<Separator> earlier_reports_;
   absl::btree_map<PageId, UnderfullLeaf> underfull_leaves_;

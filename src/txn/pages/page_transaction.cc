@@ -503,7 +503,7 @@ void PageTransaction::report_split(Separator separator) {
 void PageTransaction::report_missing_separator(const Separator& separator) {
   buffer_.add_shortcut(separator);
   // An undecided leaf can lead to spilled pages, which are committed but not part of the tree.
-  if (!view_.get_predecessors().empty()) return;
+  if (!view_.get_predecessors().empty() || !maintenance_.try_mark_reported(separator.page)) return;
   writer_.get_monitor().dispatch_task([&maintenance = maintenance_, separator] {
     maintenance.report_missing_separator(separator);
   });
