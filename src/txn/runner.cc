@@ -158,7 +158,7 @@ Result<void> Runner::run_with_retries(TransactionOptions options, RetryState& re
       }
       if (outcome.reason.cause == AbortCause::kWriterRecovered) TRY(fiber_.synchronize());
     }
-    if (!retry_state.is_long()) record_conflict(outcome);
+    if (!retry_state.is_long()) record_conflict(outcome, retry_state.reads);
     if (!can_follow_winner(retry_state, outcome) && add_lost_pages(retry_state, outcome)) {
       request_turn(retry_state, kOneShotWaitTimeout);
     }
@@ -264,13 +264,20 @@ bool Runner::can_follow_winner(const RetryState& retry_state, const Outcome& out
              undecided.find_readable_write(outcome.reason.page);
 }
 
-void Runner::record_conflict(const Outcome& outcome) {
+void Runner::record_conflict(const Outcome& outcome, std::span<const KeyRead> reads) {
+  using enum ConflictTracker::SplitScope;
   if (outcome.get_lost_pages().empty()) return;
   const PageAccess* const access = outcome.find_lost_access();
   if (access == nullptr) return;
   const std::optional<Slot> slot = outcome.reason.conflicting_slot;
-  services_.conflicts.record_conflict(*access, slot,
-                                      /*may_split=*/!consumes_queue(*outcome.write_set));
+  // The next placement moves a generated key to a new leaf, which fails if a leaf starts at it.
+  const bool moves_key = std::ranges::any_of(reads, [&](const KeyRead& read) {
+    return read.tree == access->tree &&
+           read.on_leaf_conflict == KeyRead::LeafConflict::kMoveToNewLeaf;
+  });
+  const auto scope = moves_key ? kEvenParts : kEvenPartsAndRow;
+  services_.conflicts.record_conflict(*outcome.write_set, *access, slot,
+                                      consumes_queue(*outcome.write_set) ? kNone : scope);
   if (slot && slot != writer_.get_slot()) services_.scheduler.record_lost_vote(access->page);
 }
 

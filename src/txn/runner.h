@@ -238,7 +238,8 @@ class Runner final : public TransactionRunner, private RowTransaction::LookupObs
   // Returns whether every version committed as it was read (W6).
   Result<bool> wait_for_predecessors(std::span<const Predecessor> predecessors);
   Result<void> wait_for_schema_change(const Attempt& attempt);
-  void record_conflict(const Outcome& outcome);
+  // reads are those of a placement's transaction.
+  void record_conflict(const Outcome& outcome, std::span<const KeyRead> reads = {});
   [[nodiscard]] bool can_follow_winner(const RetryState& retry_state, const Outcome& outcome) const;
   // Returns false if the outcome has no lost page.
   bool add_lost_pages(RetryState& retry_state, const Outcome& outcome) const;

@@ -4,8 +4,8 @@ namespace quorate {
 
 // Once the other writers have spare ranges, the reservations of the last one no longer collide. So
 // those after a collision count too.
-bool SpareSequenceRanges::record_reservation(const SequenceParameters& parameters, bool has_collided,
-                                             MonotonicTime now) {
+bool SpareSequenceRanges::record_reservation(const SequenceParameters& parameters,
+                                             bool has_collided, MonotonicTime now) {
   const MutexLock lock(mutex_);
   absl::erase_if(entries_, [&](const auto& item) { return item.second.expiry_time <= now; });
   if (!has_collided && !entries_.contains(parameters.counter_key)) return false;

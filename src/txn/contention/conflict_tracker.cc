@@ -21,8 +21,12 @@ constexpr std::uint64_t kPageCostThreshold = 5;
 // row, so each also divides its leaf into even parts.
 constexpr std::uint64_t kMinTreeCost = 128;
 constexpr std::uint64_t kCommitsPerTolerableCost = 16;
-// A re-execution costs 1. Dividing leaves for rare ones would fragment every shared index.
+// Dividing leaves for rare re-executions would fragment every shared index. But a transaction that
+// writes many pages can lose in each of their trees, and repeats more work.
+constexpr std::uint64_t kPagesPerTreeCost = 2;
+constexpr std::uint64_t kMaxTreeCostOfReExecution = 6;
 constexpr std::uint64_t kTreeCostOfClientError = 64;
+constexpr std::uint64_t kPageCostOfClientError = 4;
 constexpr std::size_t kPartCount = 8;
 
 // Per tree: at once, and sustained. Even division gets half, so that it cannot starve a hot leaf.
@@ -49,12 +53,18 @@ std::vector<std::string> list_split_keys(const Page& leaf, std::span<const std::
 
 }  // namespace
 
-void ConflictTracker::record_conflict(const PageAccess& loser,
-                                      std::optional<Slot> conflicting_writer, bool may_split) {
-  record(loser.tree, loser.page, Cost::kReExecution, conflicting_writer, [&](const Page& image) {
+void ConflictTracker::record_conflict(const WriteSet& write_set, const PageAccess& loser,
+                                      std::optional<Slot> conflicting_writer, SplitScope scope) {
+  const std::uint64_t written_page_count =
+      std::ranges::count(write_set.pages, RecordKind::kWrite, &PageAccess::kind);
+  const Cost cost{.page_cost = scope == SplitScope::kEvenPartsAndRow ? 1U : 0U,
+                  .tree_cost = std::clamp<std::uint64_t>(written_page_count / kPagesPerTreeCost, 1,
+                                                         kMaxTreeCostOfReExecution)};
+  record(loser.tree, loser.page, cost, conflicting_writer, [&](const Page& image) {
     // A loss to a split is no reason for another one.
-    may_split = may_split && loser.base_image && conflicting_writer != writer_.get_slot() &&
-                image.get_right_sibling() == loser.base_image->get_right_sibling();
+    const bool may_split = scope != SplitScope::kNone && loser.base_image &&
+                           conflicting_writer != writer_.get_slot() &&
+                           image.get_right_sibling() == loser.base_image->get_right_sibling();
     return may_split ? find_isolating_keys(*loser.base_image, *loser.image)
                      : std::vector<std::string>();
   });
@@ -62,8 +72,8 @@ void ConflictTracker::record_conflict(const PageAccess& loser,
 
 void ConflictTracker::record_interactive_loss(TreeId tree, PageId leaf,
                                               std::span<const std::string_view> keys) {
-  record(tree, leaf, Cost::kClientError, writer_.get_reader().find_last_writer(leaf),
-         [&](const Page& image) {
+  record(tree, leaf, {.page_cost = kPageCostOfClientError, .tree_cost = kTreeCostOfClientError},
+         writer_.get_reader().find_last_writer(leaf), [&](const Page& image) {
            const bool has_keys = image.is_leaf() && (image.get_right_sibling() == PageId::kNone ||
                                                      std::ranges::max(keys) < image.get_high_key());
            return has_keys ? list_split_keys(image, keys) : std::vector<std::string>();
@@ -101,8 +111,9 @@ void ConflictTracker::consider_splits(PageId page, const Page& image, Cost cost,
     return;
   }
   TreeConflicts& tree = trees_[conflicts.tree];
-  tree.cost += cost == Cost::kClientError ? kTreeCostOfClientError : 1;
-  conflicts.cost += static_cast<std::uint64_t>(cost);
+  tree.cost += cost.tree_cost;
+  conflicts.cost += cost.page_cost;
+  if (cost.page_cost == 0) keys.clear();
   if (tree.cost >= std::max(kMinTreeCost, commit_count_ / kCommitsPerTolerableCost) &&
       tree.split_count < kMaxSplitBurst / 2) {
     std::ranges::move(find_dividing_keys(image, kPartCount), std::back_inserter(keys));

@@ -20,9 +20,12 @@ class ConflictTracker {
   // Does not need the writer's lock.
   void record_commit() { ++commit_count_; }
 
-  // Records that a one-shot transaction lost on a page, or has to wait for it.
-  void record_conflict(const PageAccess& loser, std::optional<Slot> conflicting_writer,
-                       bool may_split);
+  // The splits that a conflict may request.
+  enum class SplitScope : std::uint8_t { kNone, kEvenParts, kEvenPartsAndRow };
+
+  // Records that a one-shot transaction with write_set lost on a page, or has to wait for it.
+  void record_conflict(const WriteSet& write_set, const PageAccess& loser,
+                       std::optional<Slot> conflicting_writer, SplitScope scope);
 
   // Records that an interactive transaction wrote keys of a leaf, and failed because another one
   // wrote that leaf too.
@@ -35,7 +38,11 @@ class ConflictTracker {
 
  private:
   // What a conflict costs, relative to the others.
-  enum class Cost : std::uint8_t { kReExecution = 1, kClientError = 4 };
+  struct Cost {
+    // With 0, the loser's row gets no leaf of its own.
+    std::uint64_t page_cost = 0;
+    std::uint64_t tree_cost = 0;
+  };
 
   // Counts and costs are halved at regular intervals.
   struct PageConflicts {
