@@ -91,6 +91,28 @@ TEST_F(ContentionSplitScenario, AscendingInsertionsOfDifferentClientsStopConflic
   EXPECT_EQ(run_round(insert), 0);
 }
 
+// A placement that had requested a leaf from its own key on could not move that key to a new leaf.
+TEST_F(ContentionSplitScenario, InsertionsOfScatteredGeneratedKeysNeverFail) {
+  const auto plan_insertion = [](std::size_t number) {
+    return make_interactive(
+        {.body = [number](RecordingTransaction& recording) -> Result<void> {
+           const std::string key = std::to_string(number * 7919 % 10'007);
+           TRY(recording.get_transaction().insert_generated(get_tree(), key, ""));
+           return {};
+         },
+         .options = {.requires_current_data = true}});
+  };
+  std::vector<const TransactionRecord*> transactions;
+  for (std::size_t number = 0; number < 6000; ++number) {
+    transactions.push_back(&start(get_writer_id(number % 3), plan_insertion(number)));
+    run_for(20us);
+  }
+  const auto has_failed = [&](const TransactionRecord* transaction) {
+    return wait_for_outcome(*transaction) != Outcome::kCommitted;
+  };
+  EXPECT_EQ(std::ranges::count_if(transactions, has_failed), 0);
+}
+
 TEST_F(ContentionSplitScenario, LeavesAreMergedOnlyWhenNoLongerWritten) {
   std::size_t round = 0;
   const ClientWrite replace = [&](Transaction& transaction, std::size_t client) -> Result<void> {
