@@ -82,7 +82,7 @@ class Workspace:
         tests = self.run_command(
             "ctest", "--test-dir", f"{BUILD_DIRECTORY}/tests/simulation", "-j", jobs,
             "--timeout", "300", "--stop-on-failure",
-            "--exclude-regex", "QuickSeeds|Determinism|Mutations")
+            "--exclude-regex", "QuickSeeds|Determinism|Mutations|SimulatedBench")
         if test := re.search(r"^\s+\d+ - (.+)", tests.stdout, re.MULTILINE):
             return test[1]
         seeds = self.run_command(
