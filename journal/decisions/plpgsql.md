@@ -57,6 +57,17 @@ that function first reads the table, so a large load with such a `CHECK` needs n
 `replace_audit_trigger` failed in 2 of 100 seeds: a write that commits between that snapshot and the proposal is neither copied nor
 audited. A transaction that changes the triggers of a table that it has read now locks or freezes the table. 200 seeds then passed.
 
+## Cursors and transition tables
+
+The library's grammar recognizes a cursor by the OID of its type, which its stubs leave zero. Rewriting the text would need a second
+parser for declarations. So the executable defines the two stub functions that see the type, and the dynamic linker prefers them.
+`OPEN` stores all rows, as `FOR` does, which gives every direction and needs no portal inside a re-execution.
+
+A transition table is a set function over the rows that `TriggerQueue` has kept. Each statement that reads one copies it once.
+
+**A trap.** A variable used to be bound with the base type of its domain. With overloads on domains, a call inside a routine would
+have silently chosen the overload on the base type. Variables now keep their domain.
+
 ## Measurement
 
 `compare.py tpcc-functions`: 3 warehouses, 24 clients in a closed loop, three alternating rounds of 8 s. Servers and clients shared
@@ -66,9 +77,9 @@ and 356. That is twice PostgreSQL, and the target of three times is not shown. T
 ## Not built
 
 - **A procedure's `COMMIT`** ends the unit of re-execution. Such a call could start over interactively, as polling does.
-- Cursors in PL/pgSQL, transition tables, `INSTEAD OF` triggers and SQL-standard bodies.
+- Cursors that outlive their routine (`refcursor` values), `INSTEAD OF` triggers and SQL-standard bodies.
 
 ## Test
 
-`UndoLogTest`, `RestartErrorTest`, `NestedStatementTest`, `TriggerTest`, `DoBlockTest`; `do_blocks.sql`, `routines.sql` and `triggers.sql` in
+`UndoLogTest`, `RestartErrorTest`, `NestedStatementTest`, `TriggerTest`, `DoBlockTest`; `do_blocks.sql`, `routines.sql`, `routine_cursors.sql`, `transition_tables.sql` and `triggers.sql` in
 `tests/sql/scripts`; `tests/clients/test_routines.py`; and the programs of `tests/simulation/sql/plpgsql_programs.cc`.
