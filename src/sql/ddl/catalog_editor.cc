@@ -40,6 +40,13 @@ Result<std::unique_ptr<CatalogEditor>> CatalogEditor::create(
   return std::unique_ptr<CatalogEditor>(new CatalogEditor(context, std::move(catalog), header));
 }
 
+std::unique_ptr<CatalogEditor> CatalogEditor::create_temporary(
+    StatementContext& context, std::shared_ptr<const Catalog> catalog) {
+  std::unique_ptr<CatalogEditor> editor(new CatalogEditor(context, std::move(catalog), {}));
+  editor->has_header_ = false;
+  return editor;
+}
+
 CatalogEditor::CatalogEditor(StatementContext& context, std::shared_ptr<const Catalog> catalog,
                              CatalogHeader header)
     : context_(&context), catalogs_{std::move(catalog)}, header_(header) {}
@@ -255,6 +262,10 @@ Result<void> CatalogEditor::write_object(ObjectId id, std::shared_ptr<const Cata
 }
 
 Result<void> CatalogEditor::store_object(ObjectId id, const CatalogObject* object) {
+  if (!has_header_) {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      "a statement on temporary objects cannot change the permanent object {}", id);
+  }
   if (const CatalogObject* old_object = get_catalog().find_any_object(id)) {
     const bool has_type =
         std::holds_alternative<TypeSchema>(*old_object) ||

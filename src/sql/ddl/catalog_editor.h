@@ -21,6 +21,10 @@ class CatalogEditor {
   // catalog is the owner of context.catalog.
   static Result<std::unique_ptr<CatalogEditor>> create(StatementContext& context,
                                                        std::shared_ptr<const Catalog> catalog);
+  // Does not read the catalog header, so no concurrent schema change conflicts with the result. It
+  // can change only temporary objects.
+  static std::unique_ptr<CatalogEditor> create_temporary(StatementContext& context,
+                                                         std::shared_ptr<const Catalog> catalog);
   CatalogEditor(const CatalogEditor&) = delete;
   CatalogEditor& operator=(const CatalogEditor&) = delete;
   // Restores context.catalog.
@@ -114,6 +118,7 @@ class CatalogEditor {
   CatalogHeader header_;
   DdlResult result_;
   bool has_changed_type_name_ = false;
+  bool has_header_ = true;
   std::optional<Error> restriction_;
   std::set<ObjectId> written_ids_;
 };

@@ -32,8 +32,10 @@ Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, const DdlParam
   const Result<void> permission = check_ddl_privileges(context, statement);
   if (!permission && !is_allowed_for_temporary_owner(statement)) return Failure(permission.error());
   const Catalog& old_catalog = *catalog;
+  const bool is_temporary = has_only_temporary_targets(context, statement);
   const std::unique_ptr<CatalogEditor> owner =
-      TRY(CatalogEditor::create(context, std::move(catalog)));
+      is_temporary ? CatalogEditor::create_temporary(context, std::move(catalog))
+                   : TRY(CatalogEditor::create(context, std::move(catalog)));
   CatalogEditor& editor = *owner;
   if (!permission) editor.restrict_to_own_objects(permission.error());
   TRY(std::visit(
@@ -81,6 +83,7 @@ Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, const DdlParam
       },
       statement.body));
   TRY(check_temporary_definitions(editor));
+  if (is_temporary) return editor.take_result();
   TRY(update_all_partitions(editor, old_catalog));
   if (editor.has_changed_type_name()) TRY(rebuild_type_name_indexes(editor));
   if (editor.has_changed_type_name() || has_changed_partitioned_table(editor, old_catalog))

@@ -92,8 +92,10 @@ Result<std::uint64_t> insert_query_result(StatementContext& context, const Table
                                           std::shared_ptr<const Plan> plan,
                                           std::span<const Value> parameters) {
   for (const RelationAccess& access : plan->accesses) {
-    // The catalog header makes this transaction conflict with the change of a view.
-    TRY(record_relation_read(context, access.id, /*guard_mode=*/std::nullopt));
+    // For a permanent table, the catalog header already conflicts with the change of a view.
+    TRY(record_relation_read(
+        context, access.id,
+        is_temporary_id(table.id) ? std::optional(ReadMode::kSnapshot) : std::nullopt));
   }
   TableWriter writer(*context.catalog, table);
   Execution execution(std::move(plan));

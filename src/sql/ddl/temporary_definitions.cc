@@ -4,6 +4,7 @@
 #include <map>
 #include <ranges>
 
+#include "base/overloaded.h"
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/drop.h"
 
@@ -79,6 +80,38 @@ bool is_allowed_for_temporary_owner(const ast::DdlStatement& statement) {
                       ast::CreateRoutine, ast::DropRoutines, ast::CreateTrigger>(statement);
 }
 
+bool has_only_temporary_targets(const StatementContext& context,
+                                const ast::DdlStatement& statement) {
+  const auto is_qualified = [](const ast::QualifiedName& name) {
+    return name.schema == kTemporaryNamespace;
+  };
+  const auto is_relation = [&](const ast::QualifiedName& name) {
+    const std::optional<Relation> relation =
+        context.catalog->find_relation(name.schema, name.name, context.get_search_path());
+    return is_qualified(name) || (relation && is_temporary_id(get_relation_id(*relation)));
+  };
+  return std::visit(
+      Overloaded{
+          [&](const ast::CreateTable& body) { return is_qualified(body.name); },
+          [&](const ast::CreateTableAs& body) { return is_qualified(body.name); },
+          [&](const ast::CreateView& body) { return is_qualified(body.name); },
+          [&](const ast::CreateSequence& body) { return is_qualified(body.name); },
+          [&](const ast::CreateRoutine& body) { return is_qualified(body.name); },
+          [&](const ast::CreateIndex& body) { return is_relation(body.table); },
+          [&](const ast::CreateTrigger& body) { return is_relation(body.table); },
+          [&](const ast::AlterTable& body) { return is_relation(body.table); },
+          [&](const ast::RenameObject& body) { return is_relation(body.name); },
+          [&](const ast::DropObjects& body) {
+            return std::ranges::all_of(body.names, is_relation);
+          },
+          [&](const ast::Truncate& body) { return std::ranges::all_of(body.tables, is_relation); },
+          [&](const ast::DropRoutines& body) {
+            return std::ranges::all_of(body.names, is_qualified, &ast::RoutineName::name);
+          },
+          [](const auto& /*body*/) { return false; }},
+      statement.body);
+}
+
 Result<void> check_temporary_definitions(const CatalogEditor& editor) {
   const Catalog& catalog = editor.get_catalog();
   if (!catalog.has_temporary_objects()) return {};
@@ -123,7 +156,7 @@ Result<std::shared_ptr<const Catalog>> drop_temporary_objects(
   }
   if (ids.empty()) return catalog;
   const std::unique_ptr<CatalogEditor> editor =
-      TRY(CatalogEditor::create(context, std::move(catalog)));
+      CatalogEditor::create_temporary(context, std::move(catalog));
   TRY(drop_objects(*editor, ids, /*cascades=*/true));
   return editor->take_result().catalog;
 }

@@ -11,6 +11,10 @@ namespace quorate {
 // Returns whether a role other than a superuser may apply statement to its own temporary objects.
 [[nodiscard]] bool is_allowed_for_temporary_owner(const ast::DdlStatement& statement);
 
+// Returns true only if each object that statement creates or changes is temporary.
+[[nodiscard]] bool has_only_temporary_targets(const StatementContext& context,
+                                              const ast::DdlStatement& statement);
+
 // Call at the end of a statement. Fails if it has made a shared object depend on a temporary one,
 // or has defined a temporary object of an unsupported kind.
 Result<void> check_temporary_definitions(const CatalogEditor& editor);

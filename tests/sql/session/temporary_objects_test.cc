@@ -65,6 +65,17 @@ TEST_F(TemporaryObjectsTest, DefinitionsConflictWithNoTransaction) {
   }
 }
 
+TEST_F(TemporaryObjectsTest, UnrelatedSchemaChangeFailsNoDefinition) {
+  for (const char* isolation : {"READ COMMITTED", "SERIALIZABLE"}) {
+    session_.run_statements(fmt::format("BEGIN ISOLATION LEVEL {}; DELETE FROM notes", isolation));
+    session_.run_statements(
+        "CREATE TEMP TABLE copies (id int) ON COMMIT DROP; CREATE INDEX ON copies (id)");
+    peer_.run_statements("CREATE TABLE other (); DROP TABLE other");
+    session_.run_statements("TRUNCATE copies; UPDATE accounts SET total = 1");
+    EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("COMMIT")) << isolation;
+  }
+}
+
 TEST_F(TemporaryObjectsTest, CopyOfAChangingTableCommits) {
   session_.run_statements("BEGIN; INSERT INTO notes (total) VALUES (7)");
   session_.run_statements("INSERT INTO notes (total) SELECT total FROM accounts");
