@@ -91,6 +91,46 @@ at 20,000/s its p99 is 26 ms for `scan` and `book`, 35 for `hub_transfer` and 14
 | Waiting for a pending commit without the lock | It had been the most frequent site on a single writer, at 0.3 per commit. It is no longer among the first ten |
 | One acquisition, not one per tree, for the placement of a retry; none for its `BEGIN` | Those sites were 0.9 per commit, and a quarter of a core of polling on the busiest writer. A third as many acquisitions remain there, with four fifths of the polling. The rate did not change |
 
+## Extra threads for a small pool
+
+The default thread count assumes that every writer of the host is busy, so eight clients on one of six writers had three threads where PostgreSQL has eight
+processes. A default above 1 now adds threads, up to 8 in all, that serve two connections each. A large pool stays on the regular threads, because more of them
+[did not help it](#where-the-busiest-writer-waits). An idle thread takes 18 MB, which is 93 MB for each of six writers on 32 cores.
+
+The cases of `benchmarks/interfaces.py`, in operations per second, in three alternating runs. The clusters started with the defaults for 32 cores. They, PostgreSQL 15 and
+the clients were then confined to **seven cores** of a busy machine, so the cases that write are within the noise.
+
+| Case | Three threads | With five extra threads | PostgreSQL | Ratio of medians, before; after |
+|---|---|---|---|---|
+| sysbench point_select | 93,284; 83,963; 81,766 | 257,400; 260,078; 257,732 | 210,084; 200,602; 183,824 | 0.42; 1.28 |
+| sysbench read_only | 3,442; 3,125; 2,929 | 4,794; 4,373; 4,737 | 7,553; 7,918; 7,369 | 0.41; 0.63 |
+| sysbench read_write | 1,107; 1,447; 1,427 | 1,100; 1,679; 1,741 | 1,698; 1,475; 1,832 | 0.84; 0.99 |
+| sysbench write_only | 2,787; 897; 1,729 | 3,344; 1,828; 2,661 | 1,837; 2,142; 1,321 | 0.94; 1.45 |
+| sysbench update_index | 2,333; 3,796; 3,357 | 2,481; 2,503; 3,579 | 1,756; 3,662; 3,079 | 1.09; 0.81 |
+| sysbench insert | 4,243; 4,043; 2,856 | 3,641; 3,779; 3,733 | 3,886; 3,120; 3,424 | 1.18; 1.09 |
+| sysbench point_select, six writers | 144,963; 195,631; 161,421 | 136,955; 194,742; 136,861 | 191,939; 153,100; 144,161 | 1.05; 0.89 |
+| sysbench read_only, six writers | 3,743; 3,649; 3,863 | 3,867; 3,875; 3,992 | 5,493; 4,609; 4,258 | 0.81; 0.84 |
+| pgbench select-only | 20,381; 42,525; 44,025 | 18,199; 36,230; 43,314 | 19,359; 23,236; 23,698 | 1.83; 1.56 |
+| pgbench simple-update | 1,669; 2,024; 2,056 | 1,499; 1,931; 2,443 | 1,321; 1,726; 2,295 | 1.17; 1.12 |
+| pgbench tpcb-like | 1,401; 1,356; 1,582 | 1,403; 1,359; 1,573 | 1,608; 1,434; 1,694 | 0.87; 0.87 |
+
+The runs on six writers have two connections on each, so they use no extra thread and show the noise. A writer whose default is one thread gets none, because
+a second one would bring the cost of the lock and the latches.
+
+## Where the busiest writer waits
+
+A temporary build timed each phase of a commit on 32 cores, in single runs of 3 s. **The host was disturbed:** it took 1 to 9 cores, and the closed loop reached
+only 20,000 to 29,000 commits/s. The figures are those of the busiest writer when 30,000/s were offered and 21,000 to 28,000/s committed.
+
+| Thread | Running, % of a core | Runnable without a core | Holding the lock | Waiting for it |
+|---|--:|--:|--:|--:|
+| The main loop | 56 to 65 | 22 to 33 | 33 to 37 | 16 to 24 |
+| Three SQL threads together | 165 | 48 | 16 to 17 | 41 to 45 |
+| Five or six | 170 to 200 | 120 to 170 | 18 to 20 | 72 to 83 |
+
+**The main loop is the limit, and less than half of its time is work.** Its timers fire 1.6 to 2.5 ms late on average, a vote round takes 5 to 8 ms and a log round 7 to 11, of
+which the WAL write is 1.6 to 3. Meanwhile 8 to 10 cores are idle, and 7 to 13 threads are runnable without a core. Further SQL threads only wait longer.
+
 ## Roofline
 
 Microseconds per `application` commit with three threads, in the later loads at 33,000 to 36,000 commits/s.

@@ -35,12 +35,18 @@ SqlThreadPlan plan_sql_threads(std::optional<std::size_t> configured_count,
       core_count < kMinDefaultThreadCount
           ? 1
           : std::clamp(core_count - 1, kMinDefaultThreadCount, kMaxDefaultThreadCount));
-  return {.thread_count = thread_count, .has_io_threads = core_count > 2 * thread_count};
+  const std::size_t max_count =
+      configured_count || thread_count == 1
+          ? thread_count
+          : std::clamp(host_core_count / 2, thread_count, kMaxDefaultThreadCount);
+  return {.thread_count = thread_count,
+          .extra_thread_count = max_count - thread_count,
+          .has_io_threads = core_count > 2 * thread_count};
 }
 
 SqlThreads::SqlThreads(EpollEventLoop& commit_loop, TransactionManager& transaction_manager,
                        const SqlThreadPlan& plan) {
-  while (plan.thread_count > 1 && threads_.size() < plan.thread_count) {
+  while (plan.thread_count > 1 && threads_.size() < plan.thread_count + plan.extra_thread_count) {
     EpollEventLoop& loop =
         threads_.emplace_back("sql", /*core_count=*/plan.has_io_threads ? 2 : 1).get_loop();
     commit_loop.add_request_loop(loop);

@@ -14,6 +14,9 @@ namespace quorate {
 
 struct SqlThreadPlan {
   std::size_t thread_count = 1;
+  // Further threads that each serve only a few connections. With them, a small pool can use the
+  // cores of the host's other writers while those are idle.
+  std::size_t extra_thread_count = 0;
   // Each of several threads passes its socket I/O to another one while it is busy.
   bool has_io_threads = false;
 };
@@ -27,7 +30,8 @@ struct SqlThreadPlan {
 // The threads on which a writer executes SQL, each with its own Database.
 class SqlThreads {
  public:
-  // commit_loop also gets a Database. If plan.thread_count is 1, that is the only one.
+  // commit_loop also gets a Database. If plan.thread_count is 1, that is the only one. The
+  // databases of the extra threads follow those of the others.
   SqlThreads(EpollEventLoop& commit_loop, TransactionManager& transaction_manager,
              const SqlThreadPlan& plan);
   ~SqlThreads() { stop(); }

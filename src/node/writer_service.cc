@@ -35,14 +35,16 @@ EngineOptions get_engine_options(const NodeEnvironment& environment) {
           .monitor = {.is_shared = get_thread_plan(environment).thread_count > 1}};
 }
 
-pgwire::ServerOptions get_server_options(const ClusterConfig& config,
+pgwire::ServerOptions get_server_options(const NodeEnvironment& environment,
                                          const SocketAddress& address) {
+  const ClusterConfig& config = environment.config;
   pgwire::ServerOptions options{
       .user = config.sql_user,
       .password = config.sql_password,
       .database_name = config.sql_database,
       .cluster_secret = config.secret,
-      .requires_tls = !config.allows_plaintext && !is_loopback(address.host)};
+      .requires_tls = !config.allows_plaintext && !is_loopback(address.host),
+      .regular_thread_count = get_thread_plan(environment).thread_count};
   if (config.writer_queue_timeout_ms) {
     options.queue_timeout = std::chrono::milliseconds(*config.writer_queue_timeout_ms);
   }
@@ -85,7 +87,7 @@ class WriterService final : public NodeService {
         listener_(create_tcp_listener(environment.loop, address, environment.client_tls,
                                       PeerKind::kClient)),
         server_(environment.loop, *listener_, engine_, databases_,
-                get_server_options(environment.config, address)) {
+                get_server_options(environment, address)) {
     MemoryPool& shared_pool = databases_.front()->get_memory_pool();
     shared_pool.set_limit(get_work_memory_bytes(environment.config));
   }

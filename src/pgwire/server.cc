@@ -24,6 +24,8 @@ constexpr Duration kRolePollInterval = std::chrono::seconds(1);
 // Sockets accepted beyond max_connections, for cancel requests and clients that are still to be
 // refused with an error message.
 constexpr std::size_t kSpareConnectionCount = 5'000;
+// A large pool takes less CPU time on fewer threads. See journal/decisions/committer.md.
+constexpr std::size_t kConnectionsPerExtraThread = 2;
 
 // What the server keeps for each thread that serves connections.
 struct ConnectionThread {
@@ -65,6 +67,11 @@ struct ConnectionThread {
     --connection_count;
   }
 
+  [[nodiscard]] bool is_full() const {
+    return is_extra && connection_count >= kConnectionsPerExtraThread;
+  }
+
+  bool is_extra = false;
   std::atomic<std::size_t> connection_count = 0;
   ConnectionEnvironment environment;
   std::list<Connection> connections;
@@ -86,7 +93,9 @@ class Server::State {
         admission_{.queue_timeout = options.queue_timeout},
         last_available_time_(loop.get_time()) {
     for (Database* const database : databases) {
-      threads_.emplace_back(*database, registry_, admission_, options);
+      const bool is_extra =
+          threads_.size() >= options.regular_thread_count && &database->get_loop() != &loop;
+      threads_.emplace_back(*database, registry_, admission_, options).is_extra = is_extra;
     }
   }
 
@@ -161,8 +170,8 @@ class Server::State {
   ConnectionThread& choose_thread() {
     const bool is_only_connection = get_connection_count() == 0;
     return *std::ranges::min_element(threads_, {}, [&](const ConnectionThread& thread) {
-      return std::pair((thread.environment.loop == &loop_) != is_only_connection,
-                       thread.get_connection_count());
+      return std::tuple((thread.environment.loop == &loop_) != is_only_connection, thread.is_full(),
+                        thread.get_connection_count());
     });
   }
 

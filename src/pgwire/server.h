@@ -33,6 +33,8 @@ struct ServerOptions {
   Duration startup_timeout = std::chrono::seconds(60);
   // A request that has waited longer behind those of other clients starts no transaction.
   Duration queue_timeout = std::chrono::seconds(2);
+  // The threads after this many serve only a few connections each.
+  std::size_t regular_thread_count = SIZE_MAX;
 };
 
 // Serves the PostgreSQL protocol 3.0 with one fiber per connection. Not thread-safe. Like every

@@ -27,6 +27,14 @@ TEST(SqlThreadsTest, DefaultFollowsTheCoresThatTheWriterDoesNotShare) {
   EXPECT_EQ(plan_for_host(16, 6, 6).thread_count, 1);
 }
 
+TEST(SqlThreadsTest, OnlyADefaultOfSeveralThreadsOnASharedHostGetsExtraThreads) {
+  EXPECT_EQ(plan_for_host(32, 6, 6).extra_thread_count, 5);
+  EXPECT_EQ(plan_for_host(12, 2, 6).extra_thread_count, 3);
+  EXPECT_EQ(plan_for_host(8, 1, 0).extra_thread_count, 0);
+  EXPECT_EQ(plan_for_host(16, 6, 6).extra_thread_count, 0);
+  EXPECT_EQ(plan_for_host(32, 6, 6, 3).extra_thread_count, 0);
+}
+
 TEST(SqlThreadsTest, ConfiguredCountGetsIoThreadsOnlyWithSpareCores) {
   EXPECT_EQ(plan_for_host(2, 6, 6, 3).thread_count, 3);
   EXPECT_FALSE(plan_for_host(8, 1, 0, 4).has_io_threads);
