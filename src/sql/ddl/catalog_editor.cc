@@ -271,7 +271,7 @@ Result<void> CatalogEditor::store_object(ObjectId id, const CatalogObject* objec
         std::holds_alternative<TypeSchema>(*old_object) ||
         get_catalog().find_type_object(make_user_type(UserTypeKind::kComposite, id)) != nullptr;
     has_changed_type_name_ |=
-        has_type && (!object || get_object_name(*object) != get_object_name(*old_object));
+        has_type && (object == nullptr || get_object_name(*object) != get_object_name(*old_object));
   }
   Transaction& transaction = get_transaction();
   if (header_.change_count == 0) {
