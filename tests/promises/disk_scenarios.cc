@@ -5,6 +5,8 @@
 
 #include <future>
 
+#include "cli/cluster/cluster_directory.h"
+#include "node/control.h"
 #include "tests/support/file_damage.h"
 #include "tests/support/wait.h"
 
@@ -31,13 +33,28 @@ Result<void> damage_table_file(FaultInjector& faults, const std::string& name) {
   return {};
 }
 
-Result<void> wipe_fenced_nodes(FaultInjector& faults, const NodeNames& names) {
+Result<std::size_t> count_forced_restarts(const LocalCluster& cluster, const std::string& name) {
+  const ClusterConfig config = TRY(ClusterDirectory(cluster.get_directory()).load_config());
+  const ControlCall call{TRY(find_node(config, name)), {.describes_disk = true}};
+  const NodeReport report = TRY(TRY(call_nodes(config, {call}, kTimeout)).front());
+  if (!report.disk) return make_error(ErrorCode::kUnavailable, "{} describes no disk", name);
+  return report.disk->forced_restarts.restarts.size();
+}
+
+// A resumed node is still up until a peer tells it of the forced restart of participant.
+Result<void> wipe_fenced_nodes(FaultInjector& faults, const NodeNames& names,
+                               const std::string& participant) {
+  const LocalCluster& cluster = faults.get_cluster();
+  const std::size_t restart_count = TRY(count_forced_restarts(cluster, participant));
   for (const std::string& name : names) {
     std::string state;
     TRY(retry_until_success(kTimeout, [&]() -> Result<void> {
-      state = TRY(faults.get_cluster().get_node(name)).state;
-      if (state == "up" || state == "fenced") return {};
-      return make_error(ErrorCode::kUnavailable, "{} is {}, expected up or fenced", name, state);
+      const std::size_t known_count = count_forced_restarts(cluster, name).value_or(0);
+      state = TRY(cluster.get_node(name)).state;
+      if (state == "fenced" || (state == "up" && known_count == restart_count)) return {};
+      return make_error(ErrorCode::kUnavailable,
+                        "{} is {} with {} forced restarts, expected fenced, or up with {}", name,
+                        state, known_count, restart_count);
     }));
     if (state == "up") continue;
     TRY(faults.kill_nodes({name}));
@@ -138,7 +155,7 @@ Result<void> force_restart_without_zone(FaultInjector& faults) {
   TRY(faults.inject_fault("heal", faults.get_writers()));
   faults.expect_full_service("a forced restart");
   TRY(faults.resume_paused_nodes());
-  return wipe_fenced_nodes(faults, absent);
+  return wipe_fenced_nodes(faults, absent, remaining.front());
 }
 
 Result<void> outlast_log_retention(FaultInjector& faults) {
