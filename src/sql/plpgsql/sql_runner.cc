@@ -246,21 +246,25 @@ Result<NestedResult> SqlRunner::execute_dynamic_query(const Query& query, RowCon
   std::optional<std::string> text = TRY(evaluate_text(query.sql));
   if (!text)
     return make_error(ErrorCode::kNullValueNotAllowed, "the query text of EXECUTE is NULL");
+  NamedParameters names{.argument_count = static_cast<int>(query.arguments.size())};
   std::vector<Type> types;
   std::vector<Value> parameters;
   for (const Sql& argument : query.arguments) {
     TypedValue parameter = TRY(evaluate_value(argument));
-    types.push_back(parameter.type);
+    names.declared_types.push_back(parameter.type);
+    types.push_back(parameter.type.get_base_type());
     parameters.push_back(std::move(parameter.value));
   }
   const auto source = std::make_shared<const std::string>(std::move(*text));
   const std::vector<ast::Statement> statements = TRY(parse_statements(*source));
   NestedResult result;
   for (const ast::Statement& statement : statements) {
+    const auto parsed = std::make_shared<ParsedStatement>(source, statement, types);
     // Only the last statement has a result.
     result = TRY(context_.nested->execute_statement(
-        {.parsed = std::make_shared<ParsedStatement>(source, statement, types),
+        {.parsed = parsed,
          .parameters = parameters,
+         .names = accepts_variables(*parsed) ? &names : nullptr,
          .columns = &last_columns_},
         [&](std::span<const Value> row) {
           return &statement == &statements.back() ? consume_row(row) : Result<bool>(true);

@@ -293,6 +293,11 @@ SELECT get_overload(1::overload_weight), get_overload(1), get_overload('a', 1), 
 DO $$ DECLARE weight overload_weight := 1; BEGIN ASSERT get_overload(weight) = 'weight'; END $$;
 CREATE FUNCTION forward_overload(weight overload_weight) RETURNS text LANGUAGE sql AS $$ SELECT get_overload($1) || get_overload(weight) $$;
 SELECT forward_overload(1);
+CREATE DOMAIN required_weight AS int NOT NULL;
+DO $$ DECLARE weight overload_weight := 1; joined record; name text; BEGIN
+  SELECT missing INTO joined FROM (SELECT 1::required_weight AS missing) a RIGHT JOIN (SELECT) b ON false; --
+  EXECUTE 'SELECT get_overload($1) WHERE $2 IS NULL' INTO name USING weight, joined.missing; --
+  ASSERT name = 'weight'; END $$;
 
 -- errors
 SELECT get_overload(1::smallint);
