@@ -39,20 +39,22 @@ bool EntryAppender::is_last_key(std::string_view key) const {
 Result<void> EntryAppender::add_entry(StoredRow entry) {
   const std::size_t key_bytes = key_prefix_.size() + entry.key.size();
   const std::size_t entry_bytes = key_bytes + entry.value.size();
-  if (bytes_.size() + entry_bytes > bytes_.capacity()) {
+  if (used_bytes_ + entry_bytes > bytes_.size()) {
     TRY(flush_entries());
-    bytes_.reserve(std::max(kAppendedBatchBytes, entry_bytes));
+    bytes_.resize(std::max(kAppendedBatchBytes, entry_bytes));
   }
-  const std::size_t offset = bytes_.size();
-  const std::string_view bytes = bytes_.append(key_prefix_).append(entry.key).append(entry.value);
-  keys_.push_back(bytes.substr(offset, key_bytes));
-  values_.push_back(bytes.substr(offset + key_bytes));
+  char* const key = bytes_.data() + std::exchange(used_bytes_, used_bytes_ + entry_bytes);
+  std::ranges::copy(key_prefix_, key);
+  std::ranges::copy(entry.key, key + key_prefix_.size());
+  std::ranges::copy(entry.value, key + key_bytes);
+  keys_.emplace_back(key, key_bytes);
+  values_.emplace_back(key + key_bytes, entry.value.size());
   return check_entry_size(keys_.back(), entry.value);
 }
 
 Result<void> EntryAppender::flush_entries() {
   if (!keys_.empty()) TRY(transaction_.append_entries(tree_, keys_, values_));
-  bytes_.clear();
+  used_bytes_ = 0;
   keys_.clear();
   values_.clear();
   return {};

@@ -77,6 +77,7 @@ class EntryAppender {
   std::string key_prefix_;
   // Is never reallocated while keys_ and values_ point into it.
   std::string bytes_;
+  std::size_t used_bytes_ = 0;
   std::vector<std::string_view> keys_;
   std::vector<std::string_view> values_;
 };

@@ -119,12 +119,11 @@ Result<bool> merge_next_entries(StatementContext& context, const TableSchema& ta
   for (std::size_t count = 0; count < max_entry_count && !heap.is_empty(); ++count) {
     const StoredRow entry = heap.get_entry();
     TRY(appender.add_entry(entry));
-    TRY(transaction.check_for_interrupt());
-    row_key = entry.value;
+    // A key without a value ends with its row key, and so is in one run only.
+    const bool may_repeat = !entry.value.empty();
+    if (may_repeat) row_key = entry.value;
     TRY(heap.advance());
-    // Any other key ends with its row key, and so is in one run only.
-    if (!row_key.empty())
-      TRY(remove_equal_keys(context, table, index, appender, row_key, runs, heap));
+    if (may_repeat) TRY(remove_equal_keys(context, table, index, appender, row_key, runs, heap));
   }
   TRY(appender.flush_entries());
   return !heap.is_empty();

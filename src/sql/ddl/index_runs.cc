@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/prefetch.h"
 #include "base/probe.h"
 
 namespace quorate {
@@ -12,6 +13,7 @@ namespace {
 
 // The tree of a stored run starts with this key, whose value is the encoded Summary::entry_count.
 constexpr std::string_view kHeaderKey;
+constexpr std::size_t kPrefetchDistanceBytes = 256;
 constexpr std::size_t kBlockBytes = std::size_t{64} << 10U;
 // The two sizes of a typical SortRecord, and those of any entry.
 constexpr std::size_t kTypicalHeaderBytes = 2;
@@ -38,8 +40,12 @@ class IndexRuns::MemoryCursor final : public Cursor {
         reader_ = ByteReader(run_.blocks[next_block_index_++]);
       }
       record_ = read_record(reader_);
+      // The processor's own prefetcher cannot follow the many runs of a merge.
+      prefetch_memory(reader_.get_remainder().data() +
+                          std::min(reader_.get_remainder().size(), kPrefetchDistanceBytes),
+                      1);
     } while ((!last_key_.empty() && record_.key <= last_key_) ||
-             run_.erased_keys.contains(record_.key));
+             (!run_.erased_keys.empty() && run_.erased_keys.contains(record_.key)));
     last_key_.clear();
     return true;
   }
