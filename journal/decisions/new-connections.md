@@ -23,7 +23,7 @@ The load generator is not the cause. Its clients start within 20 ms of the first
 ## Spare ranges
 
 The fourth reservation of a writer that collides within a second reserves 256 ranges before its own (`spare_sequence_ranges.h`). For one second, the column defaults
-of that writer's connections take those, so their rows go to leaves that only this writer uses.
+of that writer's connections take those, so their rows go to leaves that only this writer uses. [A later change](services-tail.md#changes) extends both the trigger and the lifetime.
 
 A spare range is what a session would hold if it had reserved it just before the reserving session did. So the [rules for outdated ranges](explicit-nextval.md)
 apply unchanged: no explicit `nextval` uses it, `setval` discards it, and `currval` of it cannot reposition the sequence. A session takes none that is behind its earlier values.
@@ -67,5 +67,5 @@ The counts are as in the last table, without spare ranges unless stated.
 
 - An `integer` sequence gets no spare ranges, because it cannot afford the gaps. Its new connections still share the last leaves.
 - On a new database the simulator recovers in 0.4 s, and real writers need 1.5 to over 3 s. Measure after that, or on a used database.
-- Each followed right link still sends its own report to the writer's lock. Batching those, and writing new index entries into a range per writer
-  while a tree is small, are the next things to try.
+- Writing new index entries into a range per writer
+  while a tree is small has not been tried. [Other attempts](services-tail.md#what-was-not-kept) gained little.
