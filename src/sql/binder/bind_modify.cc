@@ -10,6 +10,7 @@
 #include "sql/binder/binder.h"
 #include "sql/binder/binding_trace.h"
 #include "sql/binder/new_row.h"
+#include "sql/binder/transition_tables.h"
 #include "sql/parser/parser.h"
 
 namespace quorate::binder {
@@ -313,6 +314,8 @@ Result<BoundQuery> finish_search(StatementState& state, Search search,
 
 Result<const TableSchema*> resolve_target(StatementState& state, const ast::QualifiedName& name,
                                           QueryCommand command) {
+  if (is_transition_table(state, name))
+    return make_unsupported_error(fmt::format("changing the transition table \"{}\"", name.name));
   const Relation relation = TRY(
       locate_error(name.position, state.context.resolve_visible_relation(name.schema, name.name)));
   if (std::holds_alternative<const ViewSchema*>(relation) ||

@@ -1,19 +1,23 @@
 #include "sql/binder/transition_tables.h"
 
-#include "base/check.h"
 #include "types/record.h"
 
 namespace quorate::binder {
 namespace {
 
+// A statement without the variables of its routine, such as a prepared one, can outlive the call.
 const TriggerCall* find_trigger_call(const StatementContext& context) {
-  const StatementFrame* const caller = context.statement->caller;
-  return caller == nullptr ? nullptr : caller->trigger_call;
+  const StatementFrame& frame = *context.statement;
+  return frame.caller == nullptr || frame.named_parameters == nullptr ? nullptr
+                                                                      : frame.caller->trigger_call;
 }
 
 Result<void> append_transition_rows(StatementContext& context, bool is_new, RowStore& output) {
   const TriggerCall* const call = find_trigger_call(context);
-  CHECK(call != nullptr, "a plan that reads a transition table runs outside its trigger");
+  if (call == nullptr) {
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      "reading a transition table outside its trigger is not supported");
+  }
   std::vector<TypeId> types;
   for (const ColumnSchema& column : call->table->columns) {
     types.push_back(column.type.id);
@@ -32,17 +36,20 @@ Result<void> append_transition_rows(StatementContext& context, bool is_new, RowS
 
 }  // namespace
 
+bool is_transition_table(const StatementState& state, const ast::QualifiedName& name) {
+  const TriggerCall* const call = find_trigger_call(state.context);
+  return call != nullptr && name.schema.empty() && state.current_view == nullptr &&
+         state.new_view == nullptr &&
+         (name.name == call->trigger->new_table_name || name.name == call->trigger->old_table_name);
+}
+
 std::optional<plan::SetFunctionCall> bind_transition_table(StatementState& state,
                                                            const ast::QualifiedName& name) {
-  const TriggerCall* const call = find_trigger_call(state.context);
-  if (call == nullptr || !name.schema.empty() || state.current_view != nullptr ||
-      state.new_view != nullptr) {
-    return std::nullopt;
-  }
-  const bool is_new = name.name == call->trigger->new_table_name;
-  const auto* table = state.context.catalog->find_object<TableSchema>(call->table->id);
-  if (table == nullptr || (!is_new && name.name != call->trigger->old_table_name))
-    return std::nullopt;
+  if (!is_transition_table(state, name)) return std::nullopt;
+  const TriggerCall& call = *find_trigger_call(state.context);
+  const bool is_new = name.name == call.trigger->new_table_name;
+  const auto* table = state.context.catalog->find_object<TableSchema>(call.table->id);
+  if (table == nullptr) return std::nullopt;
   const auto function = std::make_shared<SystemFunction>(SystemFunction{
       .name = name.name,
       .append_rows = [is_new](StatementContext& context, std::span<const Value> /*arguments*/,

@@ -8,6 +8,7 @@
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/tables.h"
 #include "sql/parser/parser.h"
+#include "sql/plan/privileges.h"
 
 namespace quorate {
 
@@ -43,8 +44,11 @@ Result<TableCopier> TableCopier::create(CatalogEditor& editor, const ast::LikeCl
           : make_user_type(
                 UserTypeKind::kComposite,
                 get_relation_id(*TRY(editor.resolve_relation(name, /*if_exists=*/false))));
-  if (const CatalogObject* source = catalog.find_type_object(row_type))
+  if (const CatalogObject* source = catalog.find_type_object(row_type)) {
+    if (!std::holds_alternative<TypeSchema>(*source))
+      TRY(check_privilege(editor.get_context(), {get_object_id(*source), Privilege::kSelect}));
     return TableCopier(editor, clause, *source);
+  }
   return make_error(ErrorCode::kWrongObjectType, R"("{}" is not a table, view or composite type)",
                     name.name);
 }

@@ -61,6 +61,14 @@ Result<void> check_shared_object(const Catalog& catalog, const CatalogObject& ob
 bool has_same_interface(const Catalog& old_catalog, const Catalog& catalog, ObjectId id) {
   const CatalogObject* const old_object = old_catalog.find_any_object(id);
   const CatalogObject* const object = catalog.find_any_object(id);
+  // Stored SQL resolves a call at each use, so a new overload could capture it.
+  if (const auto* routine = std::get_if<RoutineSchema>(old_object);
+      routine != nullptr && routine->kind != RoutineKind::kTriggerFunction) {
+    for (const RoutineSchema* overload :
+         catalog.list_routines(old_catalog.get_namespace_of(id), routine->name)) {
+      if (old_catalog.find_any_object(overload->id) == nullptr) return false;
+    }
+  }
   if (old_object == object || old_object == nullptr) return true;
   if (object == nullptr || get_object_name(*old_object) != get_object_name(*object)) return false;
   const std::span<const ColumnSchema> old_columns = get_object_columns(*old_object);
@@ -85,6 +93,11 @@ bool has_only_temporary_targets(const StatementContext& context,
   const auto is_qualified = [](const ast::QualifiedName& name) {
     return name.schema == kTemporaryNamespace;
   };
+  const auto is_new = [&](const ast::QualifiedName& name) {
+    if (!name.schema.empty()) return is_qualified(name);
+    const SearchPath path = context.get_explicit_search_path();
+    return !path.empty() && path.front() == kTemporaryNamespaceId;
+  };
   const auto is_relation = [&](const ast::QualifiedName& name) {
     const std::optional<Relation> relation =
         context.catalog->find_relation(name.schema, name.name, context.get_search_path());
@@ -92,11 +105,11 @@ bool has_only_temporary_targets(const StatementContext& context,
   };
   return std::visit(
       Overloaded{
-          [&](const ast::CreateTable& body) { return is_qualified(body.name); },
-          [&](const ast::CreateTableAs& body) { return is_qualified(body.name); },
-          [&](const ast::CreateView& body) { return is_qualified(body.name); },
-          [&](const ast::CreateSequence& body) { return is_qualified(body.name); },
-          [&](const ast::CreateRoutine& body) { return is_qualified(body.name); },
+          [&](const ast::CreateTable& body) { return is_new(body.name); },
+          [&](const ast::CreateTableAs& body) { return is_new(body.name); },
+          [&](const ast::CreateView& body) { return is_new(body.name); },
+          [&](const ast::CreateSequence& body) { return is_new(body.name); },
+          [&](const ast::CreateRoutine& body) { return is_new(body.name); },
           [&](const ast::CreateIndex& body) { return is_relation(body.table); },
           [&](const ast::CreateTrigger& body) { return is_relation(body.table); },
           [&](const ast::AlterTable& body) { return is_relation(body.table); },

@@ -5,6 +5,7 @@
 #include "sql/binder/binder.h"
 #include "sql/ddl/routines.h"
 #include "sql/ddl/stored_expression.h"
+#include "sql/plan/privileges.h"
 
 namespace quorate {
 namespace {
@@ -90,6 +91,8 @@ Result<void> create_trigger(CatalogEditor& editor, const ast::CreateTrigger& sta
   const RoutineSchema* routine = TRY(resolve_routine(
       editor.get_context(),
       {.name = statement.routine, .input_types = std::vector<ast::ParameterType>()}));
+  // Firing the trigger needs no privilege.
+  TRY(check_privilege(editor.get_context(), {routine->id, Privilege::kExecute}));
   if (routine->kind != RoutineKind::kTriggerFunction) {
     return make_error(ErrorCode::kInvalidObjectDefinition, "function {} must return type trigger",
                       routine->name);

@@ -69,9 +69,29 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::DdlStatement& s
   // The commit does not repeat the scan of a constraint that no longer exists.
   if (context_.settings.is_serializable() && may_drop_constraint(statement))
     context_.used_trees.lock_schema_scans();
-  DdlResult result =
-      TRY(execute_ddl(statement, {portal.statement->get_parameter_types(), portal.parameters},
-                      context_, context_.get_catalog(), is_standalone));
+  const DdlParameters parameters{portal.statement->get_parameter_types(), portal.parameters};
+  DdlResult result;
+  const auto execute = [&]() -> Result<void> {
+    result =
+        TRY(execute_ddl(statement, parameters, context_, context_.get_catalog(), is_standalone));
+    return {};
+  };
+  const auto* creation = std::get_if<ast::CreateTableAs>(&statement.body);
+  if (creation != nullptr && has_only_temporary_targets(context_, statement)) {
+    // It is no schema change, so its query has the snapshot and the row turns of any other.
+    const std::shared_ptr<PreparedStatement> query =
+        TRY(prepare_statement(std::make_shared<ParsedStatement>(
+            portal.statement->get_parsed().get_source(), ast::Statement{creation->query},
+            std::vector(parameters.types.begin(), parameters.types.end()))));
+    const std::shared_ptr<CachedPlan> plan =
+        TRY(transactions_.begin_query(*query, /*may_change_columns=*/true));
+    TRY(transactions_.may_use_rows(*plan) ? transactions_.run_waiting_statement(plan.get(), execute)
+                                          : execute());
+    if (plan->kind == StatementKind::kLocking && result.row_count == 0)
+      TRY(context_.transaction->confirm_statement());
+  } else {
+    TRY(execute());
+  }
   TRY(check_no_table_in_use(context_, *result.catalog));
   for (const ErrorFields& notice : result.notices) {
     context_.add_notice(NoticeSeverity::kNotice, notice);

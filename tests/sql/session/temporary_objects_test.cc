@@ -84,6 +84,17 @@ TEST_F(TemporaryObjectsTest, CopyOfAChangingTableCommits) {
   EXPECT_THAT(session_.select_rows("TABLE notes"), has_responses("1|7", "2|0"));
 }
 
+TEST_F(TemporaryObjectsTest, CreateTableAsHasItsOwnSnapshotUnderReadCommitted) {
+  session_.run_statements("SET quorate.read_consistency = strong");
+  session_.run_statements(
+      "BEGIN ISOLATION LEVEL READ COMMITTED; CREATE TEMP TABLE earlier AS TABLE accounts");
+  peer_.run_statements("UPDATE accounts SET total = 10");
+  session_.run_statements("CREATE TEMP TABLE accounts AS TABLE accounts");
+  EXPECT_THAT(session_.select_rows("TABLE earlier UNION ALL TABLE accounts"),
+              has_responses("1|0", "1|10"));
+  EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("COMMIT"));
+}
+
 TEST_F(TemporaryObjectsTest, StoredCatalogAndRestoreScriptOmitThem) {
   session_.run_statements(
       "CREATE PUBLICATION everything FOR ALL TABLES;"
@@ -113,6 +124,27 @@ TEST_F(TemporaryObjectsTest, ObjectDisappearsWithItsDependency) {
   EXPECT_THAT(session_.execute_query("TABLE totals"), has_responses("ERROR 42P01"));
 }
 
+TEST_F(TemporaryObjectsTest, NewOverloadCapturesNoCallOfAView) {
+  session_.run_statements(
+      "CREATE FUNCTION describe(int8) RETURNS text LANGUAGE sql AS $$ SELECT 'int8' $$;"
+      "CREATE TEMP VIEW described AS SELECT describe(1)");
+  peer_.run_statements(
+      "CREATE FUNCTION describe(int4) RETURNS text LANGUAGE sql AS $$ SELECT 'int4' $$");
+  EXPECT_THAT(session_.execute_query("TABLE described"), has_responses("ERROR 42P01"));
+}
+
+TEST_F(TemporaryObjectsTest, TriggerNeedsThePrivilegeOnItsFunction) {
+  session_.run_statements(R"(
+      CREATE FUNCTION pay() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS 'BEGIN RETURN NULL; END';
+      REVOKE ALL ON FUNCTION pay FROM PUBLIC;
+      CREATE ROLE clerk; SET ROLE clerk; CREATE TEMP TABLE requests ())");
+  constexpr std::string_view kCreate =
+      "CREATE TRIGGER pay AFTER INSERT ON requests EXECUTE FUNCTION pay()";
+  EXPECT_THAT(session_.execute_query(kCreate), has_responses("ERROR 42501"));
+  peer_.run_statements("GRANT EXECUTE ON FUNCTION pay TO clerk");
+  session_.run_statements(kCreate);
+}
+
 TEST_F(TemporaryObjectsTest, OtherRoleChangesOnlyItsOwnObjects) {
   session_.run_statements(
       "CREATE ROLE clerk; CREATE FUNCTION read_total() RETURNS int LANGUAGE sql SECURITY DEFINER "
@@ -120,7 +152,7 @@ TEST_F(TemporaryObjectsTest, OtherRoleChangesOnlyItsOwnObjects) {
   for (const char* sql :
        {"TABLE notes", "DROP TABLE notes", "CREATE TABLE other ()", "DROP FUNCTION read_total",
         "ALTER TABLE accounts ADD CHECK (total > 0)", "CREATE TEMP TABLE other AS TABLE accounts",
-        "CREATE TEMP VIEW other AS TABLE accounts",
+        "CREATE TEMP VIEW other AS TABLE accounts", "CREATE TEMP TABLE other (LIKE accounts)",
         "CREATE FUNCTION pg_temp.f() RETURNS int LANGUAGE sql SECURITY DEFINER AS 'SELECT 1'"}) {
     EXPECT_THAT(session_.execute_query(sql), has_responses("ERROR 42501")) << sql;
   }
