@@ -103,6 +103,6 @@ PostgreSQL uses no less CPU time for a batch, but on twelve cores.
 
 Binding is 30% of the writer's time for `INSERT`s whose row counts differ, because they share no template.
 
-`CREATE INDEX` runs at 0.46 to 0.56 of PostgreSQL's speed, and `pgbench -i` at 0.52. Of about 135 ms for
+On a small table, `CREATE INDEX` runs at 0.46 to 0.56 of PostgreSQL's speed, and `pgbench -i` at 0.52. Of about 135 ms for
 100,000 rows, 15 scan the table, 6 sort, 88 insert the entries and commit their pages, 14 scan again, and
 12 commit the schema changes. The writer sends each page 17 times, which is a fifth of its CPU time.

@@ -46,6 +46,11 @@ leaving a tenth of each leaf free.
 Ranges come from internal pages. After one `INSERT` of 8 million rows into a table that was not empty, a build took 16 s
 of CPU and 181 MB of temporary files. The likely cause is that the separators were not yet posted, which makes one range very large.
 
+The merge is the serial part. Of 1.6 to 1.9 s for 5 million rows on four cores, the parallel sort takes 0.3 to 0.5, the merge 0.8 to 1.3, and the
+second scan 0.2. The six replicas use over half of all CPU time, and no function of the writer over a tenth of its share. Prefetching the runs, with fewer
+copies and interrupt checks for each entry, cut the merge's CPU time from 0.65 to 0.87 s to 0.56 to 0.63. The elapsed time did not visibly change.
+Parallel merges of key ranges were not built: they would conflict on the parents, and a build resumes after its last key.
+
 ## Loads
 
 | Change | Before | After |
@@ -54,6 +59,18 @@ of CPU and 181 MB of temporary files. The likely cause is that the separators we
 | Stream no spilled redo. Network bytes per page byte, six writers, `large-application`, at different scales | 9.9 | 6.4 to 7.2 |
 | Four spills in flight, for networks with long round trips | Not measured | |
 | [Adopted later](large-run.md#loads): a list of spilled pages per slot. Re-executions in 349 batches of twelve loaders with disjoint ranges, on six writers | 577 | 288 |
+
+Loaders that share a unique index on random keys place their batches in turn. These are CPU seconds of
+`bench load --mix application --scale 5 --connections 2 --step rows`, in two alternating runs:
+
+| Change | Placement | Elapsed |
+|---|---|---|
+| None | 2.7, 2.8 | 7.3, 5.3 |
+| No search of the row buffer for each inserted key, unless the transaction has erased one. It was two fifths of the placement. Measured together with [fewer repeated placements](bulk-loading.md) | 1.5, 1.4 | 5.6, 3.8 |
+| An insertion into the row buffer reuses the position of the preceding search | No gain in the execution. Not kept | |
+
+In three later pairs of `benchmarks/bulk_loads.py`, it took 4.8 to 5.9 s against 5.0 to 7.3, because four cores were saturated. A third of the remaining placement
+searches each inserted key from the root, to check that it is absent. The sorted insertion that follows could report that instead.
 
 Each byte still goes to storage twice, with the vote and with the log entry.
 

@@ -1,6 +1,6 @@
 # Repair at the disk's speed
 
-Status: in use, but the pause now applies to each source apart ([large run](large-run.md#repair)). The target of 400 MB/s per node has not been shown.
+Status: in use, but the pause now applies to each source apart ([large run](large-run.md#repair)). Without load it copies [320 to 353 MB/s](../../docs/benchmarks.md#outages-and-repairs) on four cores, against a target of 400.
 
 All nodes ran on three shared cores of a busy machine, over loopback, with 1 GB per node in the OS cache. `dd` with a final sync
 wrote 331 MB/s to the shared disk. The runs are of `benchmarks/outages.py`, and were not alternated.
@@ -20,6 +20,40 @@ A copy of changed pages and an incremental backup read every page.
 
 Under load the node still writes 3.5 to 4 bytes per byte, probably because every file overlaps keys of a checkpoint.
 Sending the sources' table files was not built: they mix segments, and would bypass the check of each page (D3).
+
+## Write amplification beside commits
+
+Nothing below was adopted. RocksDB ingests a file above every level that has a key in its range. Without commits, a copied file therefore
+enters the last level. With them, checkpoints scatter redo over the whole store, and the file enters level 0.
+
+A model replayed the copy of 14 GB in 16 segments through RocksDB alone, at 1/32 of every size, and waited for compaction after each file. Its
+checkpoints have uniformly random keys, so it overstates the 2 to 5 bytes per byte of real nodes.
+
+| Variant | Bytes written per byte, with 7% redo | With 0.01% |
+|---|--:|--:|
+| The current settings | 8.7 | 3.2 |
+| Files cut at segment boundaries | 7.6 | 2.5 |
+| No separate directory batches | 8.4 | |
+| Level 0 compacted at 16 files, not 8 | 8.6 | |
+| A base level of 512 MiB, not 128 | 8.3 | |
+| 1 GiB, and 32 files | 6.2 | |
+| Levels that grow 30 times, not 10 | 9.5 | |
+| One segment at a time | 7.3 | |
+| Copied files of four times the size | 7.3 | |
+
+The last two levels cause three quarters of it, because scattered redo that moves down rewrites the copied pages under it. No setting
+gains over 30%, and most would also change the compaction of commits.
+
+| Option that could reach one byte per byte | Objection |
+|---|---|
+| `ingest_behind` | Leveled compaction does not keep the last level free. A history that a checkpoint has merged eagerly would also hide the copy under it |
+| Store no redo of a segment until its sweep starts | T1 counts this replica as a holder of those entries |
+| Copy first, and join the logs afterwards | The logs would have five replicas for the whole copy |
+| Keep the redo of uncopied ranges under another key prefix | Feasible, and the next step. Reads, salvage, rollback and the origin scan would all need both keys |
+
+Without load, the limit on four cores is CPU time. LZ4 compression on the new node takes a fifth of it, and the sources' scans a quarter.
+Two segments at a time from each source gave 248 to 411 MB/s against 333 to 400 in five alternating runs, and 295 to 495 against 302 to 388 with zones
+5 ms apart. It took 170 MB more memory, and was not kept.
 
 ## Yielding to commits
 
