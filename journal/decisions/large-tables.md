@@ -47,7 +47,7 @@ Ranges come from internal pages. After one `INSERT` of 8 million rows into a tab
 of CPU and 181 MB of temporary files. The likely cause is that the separators were not yet posted, which makes one range very large.
 
 The merge is the serial part. Of 1.6 to 1.9 s for 5 million rows on four cores, the parallel sort takes 0.3 to 0.5, the merge 0.8 to 1.3, and the
-second scan 0.2. The six replicas use over half of all CPU time, and no function of the writer over a tenth of its share. Prefetching the runs, with fewer
+second scan 0.2. The six replicas use about half of all CPU time, and no function of the writer over a tenth of its share. Prefetching the runs, with fewer
 copies and interrupt checks for each entry, cut the merge's CPU time from 0.65 to 0.87 s to 0.56 to 0.63. The elapsed time did not visibly change.
 Parallel merges of key ranges were not built: they would conflict on the parents, and a build resumes after its last key.
 

@@ -492,8 +492,9 @@ class InterruptedCompactionTest : public RocksDbStoreTest {
     ASSERT_TRUE(is_success(await_completion<void>(loop_, [&](Completion<void> completion) {
       store_->purge_replaced_values(std::move(completion));
     })));
-    output_name_ = find_file(".sst").filename();
+    // Closing waits until the inputs are deleted.
     store_ = nullptr;
+    output_name_ = find_file(".sst").filename();
     ASSERT_EQ(find_file("compaction-"), "");
     path_ = crashed_path;
     ASSERT_TRUE(std::filesystem::exists(path_ / output_name_));
