@@ -32,6 +32,9 @@ Both were reproduced with 110 MB per node, RocksDB's level and file sizes divide
 
 In the small reproduction, the largest compaction fell from all 16 files of the last level to 5, which is the scaled limit.
 
+A node that was killed twice during compactions of a load quarantined one file each time before the fix, and none after it. With free space, it
+deleted that file within 5 s, so an ordinary crash had no lasting leak.
+
 A crash between a compaction's manifest write and the deletion of its inputs still leaves those in the quarantine, until the node has recovered.
 
 ## Tests
