@@ -209,6 +209,12 @@ Result<void> attach_partition(CatalogEditor& editor, const ast::AttachPartition&
     return make_error(ErrorCode::kWrongObjectType, R"("{}" is already a partition)",
                       partition.name);
   }
+  for (const TriggerSchema& trigger : partition.triggers) {
+    if (!trigger.is_for_each_row || !trigger.has_transition_table()) continue;
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      R"(a partition cannot have row trigger "{}", which has a transition table)",
+                      trigger.name);
+  }
   TRY(check_hierarchy(editor.get_catalog(), *table, partition));
   TRY(check_definition(editor.get_catalog(), *table, partition));
   return link_partition(editor, *table, partition, *statement.bound, ExistingRows::kUnlocked);

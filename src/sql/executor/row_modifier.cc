@@ -14,8 +14,13 @@ namespace {
 using Kind = plan::Modify::Kind;
 
 TableTriggers make_triggers(const plan::Modify& modify, Kind kind) {
-  if (kind == Kind::kUpdate) return {*modify.table, TriggerEvent::kUpdate, modify.updated_columns};
-  return {*modify.table, kind == Kind::kInsert ? TriggerEvent::kInsert : TriggerEvent::kDelete};
+  TableTriggers triggers =
+      kind == Kind::kUpdate
+          ? TableTriggers(*modify.table, TriggerEvent::kUpdate, modify.updated_columns)
+          : TableTriggers(*modify.table,
+                          kind == Kind::kInsert ? TriggerEvent::kInsert : TriggerEvent::kDelete);
+  if (modify.is_routed) triggers.omit_transition_rows();
+  return triggers;
 }
 
 // As in PostgreSQL, the error depends on whether the partition has inherited a BEFORE trigger.

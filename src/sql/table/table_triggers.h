@@ -17,6 +17,9 @@ class TableTriggers {
   // updated_columns are those in SET, for kUpdate.
   TableTriggers(const TableSchema& table, TriggerEvent event, ColumnMask updated_columns = {});
 
+  // For changes that are routed to a partition, whose statement-level triggers do not see them.
+  void omit_transition_rows() { has_transition_table_ = false; }
+
   [[nodiscard]] bool is_empty() const { return triggers_.empty(); }
   // A trigger with a transition table counts as an AFTER row trigger.
   [[nodiscard]] bool has_row_triggers(bool is_before) const {

@@ -54,3 +54,14 @@ SELECT line FROM entries WHERE line LIKE 'prepared%';
 
 -- errors
 DELETE FROM shelves;
+
+CREATE TABLE scans (id int) PARTITION BY RANGE (id);
+CREATE TABLE early_scans PARTITION OF scans FOR VALUES FROM (0) TO (10);
+CREATE TRIGGER inserted AFTER INSERT ON early_scans REFERENCING NEW TABLE changed EXECUTE FUNCTION log_rows();
+WITH routed AS (INSERT INTO scans VALUES (1)) INSERT INTO early_scans VALUES (2);
+SELECT line FROM entries WHERE line LIKE '%early_scans%';
+CREATE TABLE late_scans (id int);
+CREATE TRIGGER inserted AFTER INSERT ON late_scans REFERENCING NEW TABLE changed FOR EACH ROW EXECUTE FUNCTION log_rows();
+
+-- errors
+ALTER TABLE scans ATTACH PARTITION late_scans FOR VALUES FROM (10) TO (20);
