@@ -95,7 +95,7 @@ at 20,000/s its p99 is 26 ms for `scan` and `book`, 35 for `hub_transfer` and 14
 
 The default thread count assumes that every writer of the host is busy, so eight clients on one of six writers had three threads where PostgreSQL has eight
 processes. A default above 1 now adds threads, up to 8 in all, that serve two connections each. A large pool stays on the regular threads, because more of them
-[did not help it](#where-the-busiest-writer-waits). An idle thread takes 18 MB, which is 93 MB for each of six writers on 32 cores.
+[have not been seen to help it](#where-the-busiest-writer-waits). The application mix was not timed with the extra threads. An idle thread takes 18 MB, which is 93 MB for each of six writers on 32 cores.
 
 The cases of `benchmarks/interfaces.py`, in operations per second, in three alternating runs. The clusters started with the defaults for 32 cores. They, PostgreSQL 15 and
 the clients were then confined to **seven cores** of a busy machine, so the cases that write are within the noise.
@@ -119,17 +119,39 @@ a second one would bring the cost of the lock and the latches.
 
 ## Where the busiest writer waits
 
-A temporary build timed each phase of a commit on 32 cores, in single runs of 3 s. **The host was disturbed:** it took 1 to 9 cores, and the closed loop reached
-only 20,000 to 29,000 commits/s. The figures are those of the busiest writer when 30,000/s were offered and 21,000 to 28,000/s committed.
+A temporary build timed each phase of a commit on 32 cores, in single runs of 3 s with 30,000 commits/s offered. In the first series, at scale 20, the host took 1 to 9
+cores, and 20,000 to 29,000/s committed. In the second, at scale 15, it took at most 1.3, and 24,500 to 29,500/s committed. Shares are in percent of a core.
 
-| Thread | Running, % of a core | Runnable without a core | Holding the lock | Waiting for it |
-|---|--:|--:|--:|--:|
-| The main loop | 56 to 65 | 22 to 33 | 33 to 37 | 16 to 24 |
-| Three SQL threads together | 165 | 48 | 16 to 17 | 41 to 45 |
-| Five or six | 170 to 200 | 120 to 170 | 18 to 20 | 72 to 83 |
+| Host | Thread | Running | Runnable without a core | Holding the lock | Waiting for it |
+|---|---|--:|--:|--:|--:|
+| Disturbed | The main loop | 56 to 65 | 22 to 33 | 33 to 37 | 16 to 24 |
+| | Three SQL threads together | 165 | 48 | 16 to 17 | 41 to 45 |
+| | Five or six | 170 to 200 | 120 to 175 | 18 to 20 | 72 to 83 |
+| Quiet, with the longer spin below | The main loop | 64 to 71 | 17 to 23 | 31 to 34 | 9 to 12 |
+| | Three SQL threads together | 220 to 250 | 31 to 57 | 17 to 19 | 27 to 32 |
 
-**The main loop is the limit, and less than half of its time is work.** Its timers fire 1.6 to 2.5 ms late on average, a vote round takes 5 to 8 ms and a log round 7 to 11, of
-which the WAL write is 1.6 to 3. Meanwhile 8 to 10 cores are idle, and 7 to 13 threads are runnable without a core. Further SQL threads only wait longer.
+**All four threads of the busiest writer are running or runnable about 90% of the time, while 6 to 10 cores are idle.** The lock is held only half of the time.
+On the quiet host, a `sync_logs` wait takes 5 to 6 ms, a vote round 3 to 4 and a log round 4 to 5, of which the WAL write is 1. On the disturbed one, the last two take twice as long.
+Further SQL threads only waited longer there. **They were not measured on the quiet host,** where they are the first thing to try.
+
+The tail feeds itself. At 24,000/s, the runs in which 2% of the transactions were retried had a p99 of 33 to 35 ms, and those with over 5% had 200 to 740 ms, nearly all on the busiest writer.
+Most of the latter followed a restart, and still had cache misses.
+
+### Variants that were not kept
+
+Closed loop on the quiet host, in four runs of 3 s on one database. A row includes the changes of the one above.
+
+| Variant | Thousand commits/s | Busiest writer: batches a second | Its waits for the lock, main loop + SQL threads | Storage loops, cores |
+|---|---|---|---|---|
+| Default | 35.1; 34.4; 35.5; 36.5 | 730 to 830 | 17 to 22 + 34 to 54 | 3.7 to 4.0 |
+| A waiter spins for 100 µs, not 10, before it yields; a saturated SQL thread does not delay the batch | 35.2; 33.9; 31.9; 36.4 | 720 to 850 | 11 to 12 + 29 to 37 | 3.6 to 4.0 |
+| Always loaded, and no request is urgent | 35.6; 31.4; 31.4; 35.5 | 370 to 460 | 11 to 12 + 28 to 41 | 3.3 to 3.8 |
+
+- **Half as many batches saved about 5% of the storage loops, and no latency.** So frames are not what limits this rate.
+- The longer spin also shortens the waits by itself, as pairs on both 32 and 7 cores showed, but no rate followed.
+- The second and fourth runs had all nodes in one session. The kernel's autogroup scheduling gives each session an equal weight, and was suspected of stacking a writer's threads. Nothing changed.
+- On the disturbed host, forcing I/O threads on or off, WAL writes without their interval, and twice as many client threads were all within the noise or worse.
+- The machines use BBR. Its pacing rate on node links was above 200 Gbit/s, so it delays no frame.
 
 ## Roofline
 
@@ -164,10 +186,31 @@ A single writer is limited by its lock: eight threads poll for it for 1.6 cores 
 - **Coarser pacing** was inconclusive. With every writer counted as loaded, urgent batches 1 ms apart and threads that wake at most every 300 to 500 µs,
   a commit took 516 to 636 µs without compaction, against 551 to 654. A second series, with each part by itself and in an open loop too, showed no gain.
 
-## Next
+## The missed targets
 
-1. **Shorten the main loop's hold.** Decode messages and apply foreign redo under the page latches only, and take the lock for W7 and the publication.
-2. **Send a writer only the ids of the pages that it has not cached,** and fewer frames: a commit still causes 12 messages between nodes.
-3. **Execute a turn's chain on one thread,** without the lock. Turns and restarts hold it 10% of the time, during which the main loop polls.
-4. **One way to write** was not built. One-shot transactions would write to `RowBuffer`, and `Rebaser` would be a repeated placement. It saves no time: a
-   placement is 13% of a SQL thread, of which the second search is 1.5 points, and one-shot transactions would have to pay it too.
+Microseconds per `application` commit with three threads. *Measured* is the first closed loop of the [timed runs](#variants-that-were-not-kept), at 35,100 commits/s. The parts are
+from a `cpu-clock` profile on seven saturated cores at 4,300 commits/s, without the compiler profile. Its batches were smaller, so it gives shares for the loops.
+
+| Threads | Measured | Floor | Parts |
+|---|--:|--:|---|
+| SQL | 276 | 120 | Of 305 in the profile: `send` and `recv` 52, `epoll_wait` and the loop 42, one-shot transactions 67, interactive statements 65, their placement and commit 45 |
+| Writers' main loops and I/O threads | 134 | 35 | Sockets and `epoll_wait` 40%, other writers' entries 10%, closing batches 5%, applying own entries 4%, decoding 3% |
+| Storage loops | 114 | 40 | Sockets and `epoll_wait` 40%, votes and applying 15%, appends and `sync_logs` 8%, decoding 4% |
+| WAL | 20 | 12 | |
+| Page reads, checkpoints, compaction | 60 | 35 | Up to 125 in runs with a compaction |
+| Total | 604 | 240 | |
+
+No function outside the kernel has more than 4% of a thread, so **250 µs needs fewer messages and fewer passes over the trees, not faster functions.**
+
+| Target | Measured limit | Next design |
+|---|---|---|
+| 40,000 commits/s at 25 ms, then 60,000 | 20,000/s; 24,000/s had 33 ms at best. The busiest writer's threads are saturated | SQL threads in proportion to a writer's connections. Then a main loop that never waits for the lock. One thread owns the pipeline, and a turn's chain executes on one SQL thread without the lock. Another thread applies foreign redo under the page latches, and reports only W7 and the new snapshot |
+| 250 µs per commit | 520 to 575 µs | Keep the leaves that an interactive transaction has read for its placement, which now searches for them again. Send a writer only the ids of pages that it has not cached. Have one replica of each zone forward a batch and collect its replies, which takes a writer from six frames each way to three |
+| 30 ms at 40,000/s with degraded nodes or after a kill | Not measured, because a healthy cluster misses that rate | The first row |
+| 1.2 attempts per commit with 2,000 clients, zones 3 ms apart | Not measured again. With 400 clients and 1 ms, 0.055 attempts per commit were aborted, and 0.006 by a cascade | Measure it before any change |
+| Freight at 160,000/s | 108,000/s. At 76,000/s on a disturbed host, the main loops were 65 to 70% busy and held the lock 24% of the time, and 12 cores were idle. A commit is mostly its log round, with a WAL write of 1.3 to 1.6 ms on the one disk of six nodes | 900 clients need a mean of 5.6 ms for that rate. Append the entry with the votes for attempts on pages that no other writer has used recently, which needs a new safety rule and its model |
+| No case of `interfaces.py` below PostgreSQL | sysbench read_only 0.63 and pgbench tpcb-like 0.87. In read_only, 55% of a SQL thread is sockets and sleeping, and 23% operators | Poll briefly before sleeping while a thread has one connection. Start [extra threads](#extra-threads-for-a-small-pool) on demand, so that a writer with one thread can have them too |
+| 80% of linear on 16 writers | See [separate machines](../../docs/separate-machines.md) | The ids of the second row, because each writer now receives all redo |
+
+**One way to write** was not built. One-shot transactions would write to `RowBuffer`, and `Rebaser` would be a repeated placement. It saves no time: a
+placement is 13% of a SQL thread, of which the second search is 1.5 points, and one-shot transactions would have to pay it too.
