@@ -74,6 +74,15 @@ searches each inserted key from the root, to check that it is absent. The sorted
 
 Each byte still goes to storage twice, with the vote and with the log entry.
 
+## Growth over a tenfold range
+
+Single runs of `large-application`, with the time and the peak memory of each command:
+
+| Files per node | `bench load` | `backup` | `restore` |
+|---|---|---|---|
+| 59 MB | 6.4 s, 204 MB | 2.4 s, 421 MB | 2.0 s, 461 MB |
+| 572 MB | 38 s, 212 MB | 4.5 s, 1,038 MB | 9.4 s, 1,115 MB |
+
 ## Zstandard in the last level
 
 Two nodes for each setting, in one load of 1,291 MB:
