@@ -3,6 +3,8 @@
 #include <tuple>
 #include <utility>
 
+#include "runtime/time_slice.h"
+
 namespace quorate {
 namespace {
 
@@ -11,6 +13,14 @@ constexpr std::size_t kEntryOverheadBytes = 96;
 
 std::size_t get_entry_size(std::string_view key, const std::optional<std::string>& value) {
   return kEntryOverheadBytes + key.size() + (value ? value->size() : 0);
+}
+
+// The destructor of a large container would block the event loop.
+void clear_gradually(auto& elements) {
+  while (!elements.empty()) {
+    yield_if_slice_expired();
+    elements.erase(std::prev(elements.end()));
+  }
 }
 
 }  // namespace
@@ -42,6 +52,7 @@ Result<void> TemporaryTrees::write_entry(TreeId tree, std::string_view key,
 
 void TemporaryTrees::roll_back_to(std::size_t write_count) {
   for (; undo_records_.size() > write_count; undo_records_.pop_back()) {
+    yield_if_slice_expired();
     UndoRecord& record = undo_records_.back();
     undo_bytes_ -= get_entry_size(record.key, record.old_value);
     exchange_value(record.tree, record.key, std::move(record.old_value));
@@ -50,18 +61,30 @@ void TemporaryTrees::roll_back_to(std::size_t write_count) {
 }
 
 void TemporaryTrees::commit_writes() {
-  undo_records_.clear();
+  clear_gradually(undo_records_);
   undo_bytes_ = 0;
   std::ignore = update_memory_account();
 }
 
 void TemporaryTrees::retain_trees(const std::set<TreeId>& trees) {
-  std::erase_if(trees_, [&](const auto& entry) {
-    if (trees.contains(entry.first)) return false;
-    entry_bytes_ -= entry.second.byte_count;
-    return true;
-  });
+  for (auto& [id, tree] : trees_) {
+    if (trees.contains(id)) continue;
+    clear_gradually(tree.entries);
+    entry_bytes_ -= std::exchange(tree.byte_count, 0);
+  }
+  std::erase_if(trees_, [&](const auto& entry) { return !trees.contains(entry.first); });
   std::ignore = update_memory_account();
+}
+
+absl::AnyInvocable<void()> TemporaryTrees::extract_data() {
+  entry_bytes_ = undo_bytes_ = 0;
+  std::ignore = update_memory_account();
+  return [trees = std::exchange(trees_, {}), records = std::exchange(undo_records_, {})]() mutable {
+    clear_gradually(records);
+    for (auto& [id, tree] : trees) {
+      clear_gradually(tree.entries);
+    }
+  };
 }
 
 std::optional<std::string> TemporaryTrees::exchange_value(TreeId tree, std::string_view key,

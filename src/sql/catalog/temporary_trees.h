@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/any_invocable.h>
 
 #include <deque>
 #include <map>
@@ -38,6 +39,7 @@ class TemporaryTrees {
 
   explicit TemporaryTrees(MemoryPool& pool) : limits_{.max_bytes = kMaxBytes, .pool = &pool} {}
 
+  [[nodiscard]] bool is_empty() const { return trees_.empty(); }
   // The result is valid until the next call of a non-const method.
   [[nodiscard]] const Entries& get_entries(TreeId tree) const;
   [[nodiscard]] std::size_t get_byte_count(TreeId tree) const;
@@ -48,10 +50,14 @@ class TemporaryTrees {
 
   // Returns the number of writes of the current transaction.
   [[nodiscard]] std::size_t get_write_count() const { return undo_records_.size(); }
+  // These three take time for each entry, so they can suspend the fiber.
   void roll_back_to(std::size_t write_count);
   void commit_writes();
   // Frees every other tree. Requires get_write_count() == 0.
   void retain_trees(const std::set<TreeId>& trees);
+
+  // Empties this object at once, and returns a function that frees its data and can suspend.
+  [[nodiscard]] absl::AnyInvocable<void()> extract_data();
 
  private:
   struct Tree {

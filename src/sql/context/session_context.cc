@@ -74,7 +74,15 @@ SessionContext::SessionContext(SharedState& shared_state, ResultSink& result_sin
   independent_runner->set_tree_describer(describe_tree);
 }
 
-SessionContext::~SessionContext() = default;
+SessionContext::~SessionContext() {
+  release_temporary_objects();
+}
+
+void SessionContext::release_temporary_objects() {
+  const std::unique_ptr<TemporaryObjects> objects = std::move(temporary_objects);
+  if (objects && !objects->get_trees().is_empty())
+    shared.background_fibers.spawn(objects->get_trees().extract_data());
+}
 
 UniqueId SessionContext::generate_unique_id() {
   return id_generator_.generate_id(shared.transaction_manager.get_writer_epoch(),

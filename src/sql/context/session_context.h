@@ -143,6 +143,8 @@ class SessionContext final : public StatementContext, private RoleSwitch {
     return catalog_ != old_catalog &&
            (!old_catalog || &catalog_->get_shared_part() != &old_catalog->get_shared_part());
   }
+  // Resets temporary_objects, whose rows are then freed in the background.
+  void release_temporary_objects();
   // Assigns transaction, with the temporary trees added. new_transaction may be null.
   void set_transaction(Transaction* new_transaction);
   // Returns transaction without the temporary trees, as the runner needs it.

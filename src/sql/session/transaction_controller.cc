@@ -784,7 +784,7 @@ void TransactionController::end_temporary_changes(bool is_committed) {
 
 void TransactionController::discard_temporary_objects() {
   CHECK(!has_snapshot());
-  context_.temporary_objects.reset();
+  context_.release_temporary_objects();
   context_.set_catalog(Catalog::get_shared_part(context_.get_catalog()));
   // Their ids are used again.
   context_.sequences.forget_missing_sequences();
