@@ -32,6 +32,21 @@ void mark_partitions(Transaction& transaction, const Catalog& catalog, const Tab
   }
 }
 
+// Inside SECURITY DEFINER, an implicit pg_temp can come last. The statements that follow the
+// creation of a temporary relation would then use a permanent one with its name.
+Result<void> check_not_hidden(const StatementContext& context, std::string_view name) {
+  const SearchPath path = context.get_search_path();
+  const SearchPath explicit_path = context.get_explicit_search_path();
+  if (path == explicit_path || path.empty() || path.front() == kTemporaryNamespaceId ||
+      !context.catalog->find_relation("", name, explicit_path)) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kFeatureNotSupported,
+      R"(a permanent relation would hide temporary relation "{}" in this SECURITY DEFINER routine)",
+      name);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<CatalogEditor>> CatalogEditor::create(
@@ -116,6 +131,7 @@ Result<ObjectId> CatalogEditor::resolve_creation_namespace(std::string_view name
 Result<std::optional<ObjectId>> CatalogEditor::allocate_relation_id(const ast::QualifiedName& name,
                                                                     bool if_not_exists) {
   const ObjectId namespace_id = TRY(resolve_creation_namespace(name.schema));
+  if (namespace_id == kTemporaryNamespaceId) TRY(check_not_hidden(*context_, name.name));
   // A backup qualifies each name, and can be older than the system table that has it now.
   const bool is_unused = !name.schema.empty() &&
                          !get_catalog().find_relation(name.schema, name.name) &&

@@ -164,6 +164,16 @@ TEST_F(TemporaryObjectsTest, OtherRoleChangesOnlyItsOwnObjects) {
   session_.run_statements("TRUNCATE accounts; DROP TABLE accounts; DROP FUNCTION pg_temp.f");
 }
 
+TEST_F(TemporaryObjectsTest, DefinerCreatesNoTableThatAPermanentOneHides) {
+  session_.run_statements(R"(
+      CREATE FUNCTION clear_copy() RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS
+        'BEGIN CREATE TEMP TABLE accounts () ON COMMIT DROP; DELETE FROM accounts; END';
+      CREATE ROLE clerk; SET ROLE clerk; SELECT clear_copy())");
+  session_.run_statements("CREATE TEMP TABLE requests ()");
+  EXPECT_THAT(session_.execute_query("SELECT clear_copy()"), testing::Contains("ERROR 0A000"));
+  EXPECT_THAT(peer_.select_rows("TABLE accounts"), has_responses("1|0"));
+}
+
 TEST_F(TemporaryObjectsTest, RowsCountTowardsTheMemoryOfTheWriter) {
   constexpr std::string_view kFill =
       "CREATE TEMP TABLE filler AS SELECT repeat('x', 1000) FROM generate_series(1, 3000)";
