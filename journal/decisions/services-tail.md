@@ -63,6 +63,23 @@ Only the second load shows a gain, and the application mix may lose a little. Fr
 | Application mix, one-shot hot classes, closed loop: commits/s | 34,700; 35,000; 32,400 | 33,400; 35,700; 29,100 |
 | The same: retries per commit, % | 5.2; 5.1; 5.4 | 5.4; 5.3; 5.5 |
 
+## Afterwards
+
+Commit `bbccdae0` ran `compare.py services-rates` three times, for 6 s after 3 s of warm-up. It has unrelated changes too, and its compiler profile was stale.
+It did not alternate with an earlier commit. The virtual CPUs waited for 18, 2 and 65 s, and the data check passed.
+
+| Load | Commits/s | p99 ms | `40001`, % |
+|---|---|---|---|
+| 6,000/s | | 20; 19; 19 | 1.1; 1.0; 1.0 |
+| 8,000/s | | 22; 25; 22 | 1.3; 1.4; 1.3 |
+| 10,000/s | | 32; 42; 1,253 | 2.0; 2.2; 8.5 |
+| Closed loop | 12,995; 14,990; 12,176 | 1,032; 918; 1,122 | 8.1 |
+| TPC-C, 16 warehouses, one run | 1,224 new orders | 586 | 55 |
+| `hot-rows` at 2,000/s, one disturbed run; then with 50 ms of cache lag | | 2,703; 56 | 9.2; 8.3 |
+
+**From 10,000/s on, and for TPC-C, these are worse than the figures of `8a930e8b`,** which had 16,000 to 17,000 commits/s and 1,900 new orders/s. The cause was not found.
+The weight of a lost vote changes nothing in a simulated TPC-C with three warehouses.
+
 ## What was not kept
 
 | Option | Result |
@@ -82,9 +99,9 @@ Only the second load shows a gain, and the application mix may lose a little. Fr
 
 | Target | Measured limit | Next design |
 |---|---|---|
-| `services`: twice PostgreSQL at a p99 of 25 ms | 9,000/s with a p99 of 22 to 23 ms and 1.5% `40001`, in the one undisturbed run. 10,000/s had 29 to 33 ms | The median must stay below 12 ms at twice the rate, so both loops need half their CPU time per commit. Move the application of other writers' redo off the writer's loop, and do not apply it to leaves that this writer never reads, such as the ends of other shards |
-| 90% of the peak at three times that load | Not measured. A closed loop has 16,000/s. On a disturbed host, an open loop with a backlog had 11,000 to 14,000/s, and 9% retries | The 900 open transactions cause the retries. Pace the start of new transactions while the writer's rounds take twice their usual time |
+| `services`: twice PostgreSQL at a p99 of 25 ms | 9,000/s with a p99 of 22 to 23 ms and 1.5% `40001`, in the one undisturbed run. 10,000/s had 32 ms or more | The median must stay below 12 ms at twice the rate, so both loops need half their CPU time per commit. Move the application of other writers' redo off the writer's loop, and do not apply it to leaves that this writer never reads, such as the ends of other shards |
+| 90% of the peak at three times that load | Not measured. A closed loop has 12,000 to 17,000/s. On a disturbed host, an open loop with a backlog had 11,000 to 14,000/s, and 9% retries | The 900 open transactions cause the retries. Pace the start of new transactions while the writer's rounds take twice their usual time |
 | A new database | The first second commits 3,500 to 6,500, and the backlog lasts 3 to 5 s at 9,000/s | In the simulator, each early commit takes 3.7 placements, 6 rebuilt attempts and 3.6 new leaves for generated keys. Limit a writer's undecided attempts while most of them abort |
 | Application mix with interactive hot classes: a p99 under 250 ms | 14,500/s and 1.9 s; not measured again | With 900 clients in a closed loop, the busiest hub needs over four times its 150 turns a second. Only [an early row count](turn-order.md#limits) removes both commit rounds from a turn. Precedence for the holder's requests would save at most 3 of a loaded turn's 17 ms |
-| TPC-C: twice PostgreSQL | 55% `40001`; not measured again | The same, because a payment starts with a blind update of its warehouse |
+| TPC-C: twice PostgreSQL | 55% `40001` | The same, because a payment starts with a blind update of its warehouse |
 | An index on (status, time) | 4,000/s with a p99 of 55 to 72 ms | [A shard for each busy prefix](turn-order.md#the-index-on-status-time) |
