@@ -39,4 +39,4 @@ A crash between a compaction's manifest write and the deletion of its inputs sti
 
 ## Tests
 
-`PageDatabaseTest.LoadedRedoOfAllSegmentsDoesNotEnterTheLevelAboveTheLast` and `InterruptedCompactionTest`. The restore of 200 GB has not been repeated.
+`PageDatabaseTest.LoadedRedoOfAllSegmentsDoesNotEnterTheLevelAboveTheLast` and `InterruptedCompactionTest`. A [restore of 519 GB](../decisions/large-run.md#the-run-with-500-gb) then needed no additional space.
