@@ -2,6 +2,7 @@
 
 #include "sql/context/session_context.h"
 #include "txn/conflict_error.h"
+#include "txn/waiting/row_waiter.h"
 
 namespace quorate {
 namespace {
@@ -194,7 +195,9 @@ void SessionLocks::add_transaction_lock(const LockKey& key, HeldLock& lock) {
 }
 
 void SessionLocks::set_session_count(const LockKey& key, HeldLock& lock, std::uint64_t count) {
-  if (context_.is_one_shot()) initial_counts_.emplace(key, lock.session_count);
+  if (context_.is_one_shot() ||
+      (context_.row_waiter != nullptr && context_.row_waiter->is_in_statement()))
+    initial_counts_.emplace(key, lock.session_count);
   lock.session_count = count;
   if (count == 0) unused_keys_.push_back(key);
 }
@@ -209,12 +212,30 @@ void SessionLocks::roll_back_to(std::size_t lock_count) {
 
 void SessionLocks::discard_execution() {
   for (const auto& [key, count] : std::exchange(initial_counts_, {})) {
-    locks_.at(key).session_count = count;
+    // A request that the execution has made can be released already.
+    if (count > 0 || locks_.contains(key)) locks_.at(key).session_count = count;
     unused_keys_.push_back(key);
   }
 }
 
+void SessionLocks::restart_waiting_statement() {
+  for (const LockKey& key : transaction_locks_) {
+    if (key.first.kind != LockKind::kRow) retained_keys_.insert(key);
+  }
+  for (const auto& [key, count] : initial_counts_) {
+    retained_keys_.insert(key);
+  }
+  discard_execution();
+}
+
+void SessionLocks::end_waiting_statement() {
+  retained_keys_.clear();
+  initial_counts_.clear();
+  release_unused_locks();
+}
+
 void SessionLocks::end_transaction() {
+  retained_keys_.clear();
   initial_counts_.clear();
   has_outdated_search_ = false;
   retry_lock_.release_request();
@@ -227,6 +248,12 @@ void SessionLocks::release_unused_locks() {
     const auto entry = locks_.find(key);
     if (entry == locks_.end() || entry->second.session_count > 0 ||
         entry->second.is_held_by_transaction) {
+      continue;
+    }
+    // Another execution would need it again.
+    if (const auto initial = initial_counts_.find(key);
+        (initial != initial_counts_.end() && initial->second > 0) || retained_keys_.contains(key)) {
+      unused_keys_.push_back(key);
       continue;
     }
     requests.push_back(entry->second.request);

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -21,7 +22,8 @@ enum class LockScope : std::uint8_t { kSession, kTransaction };
 // The named locks of one session. Each stored request stands for any number of acquisitions.
 //
 // A one-shot transaction keeps the requests of all its executions until it has ended, so a
-// re-execution only has to restore the counts.
+// re-execution only has to restore the counts. A statement that waits for rows likewise keeps
+// the requests that the session had before it, and the advisory ones of its undone executions.
 class SessionLocks {
  public:
   static constexpr std::size_t kMaxLockCount = 65'536;
@@ -49,8 +51,14 @@ class SessionLocks {
   [[nodiscard]] std::size_t get_transaction_lock_count() const { return transaction_locks_.size(); }
   // Releases all locks of the transaction but the first lock_count.
   void roll_back_to(std::size_t lock_count);
-  // Undoes what the last execution of a one-shot transaction did in LockScope::kSession.
+  // Undoes what the last execution of a one-shot transaction, or of a statement that waits for
+  // rows, did in LockScope::kSession.
   void discard_execution();
+  // Calls that before the repetition of such a statement, whose new snapshot then follows the
+  // previous holders of its advisory locks.
+  void restart_waiting_statement();
+  // Call after the last execution of such a statement.
+  void end_waiting_statement();
   void end_transaction();
   [[nodiscard]] bool is_unused() const {
     return locks_.empty() && !loss_ && retry_lock_.is_unused();
@@ -93,9 +101,11 @@ class SessionLocks {
   std::map<LockKey, HeldLock> locks_;
   // In the order of acquisition.
   std::vector<LockKey> transaction_locks_;
-  // The previous values of session_count that the current one-shot execution has replaced.
+  // The previous values of session_count that the current execution has replaced.
   std::map<LockKey, std::uint64_t> initial_counts_;
   std::vector<LockKey> unused_keys_;
+  // Not released before the end of the waiting statement.
+  std::set<LockKey> retained_keys_;
   bool has_outdated_search_ = false;
   // Set once the locks are lost.
   std::optional<Error> loss_;

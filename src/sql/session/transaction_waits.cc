@@ -39,6 +39,12 @@ bool depends_on_rows(const Result<void>& result) {
                     result.error()->code != ErrorCode::kDeadlockDetected);
 }
 
+// Returns result.
+Result<void> finish_waiting_statement(SessionContext& context, Result<void> result) {
+  if (SessionLocks* locks = context.find_locks()) locks->end_waiting_statement();
+  return result;
+}
+
 }  // namespace
 
 void TransactionController::choose_conflict_policy(TransactionOptions& options) {
@@ -73,14 +79,17 @@ Result<void> TransactionController::run_waiting_statement(
   RowWaiter* const waiter = context_.row_waiter;
   if (waiter == nullptr || !is_interactive() || waiter->is_in_statement()) return execute();
   const bool may_repeat = may_move_snapshot() && !waiter->has_requests();
-  return run_until_confirmed(execute, may_repeat, plan != nullptr && uses_named_row_locks(*plan));
+  return finish_waiting_statement(
+      context_,
+      run_until_confirmed(execute, may_repeat, plan != nullptr && uses_named_row_locks(*plan)));
 }
 
 Result<void> TransactionController::run_unrepeatable_statement(
     absl::FunctionRef<Result<void>()> execute) {
   RowWaiter* const waiter = context_.row_waiter;
   if (waiter == nullptr || !is_interactive() || waiter->is_in_statement()) return execute();
-  return run_until_confirmed(execute, /*may_repeat=*/false, /*repeats_after_conflict=*/false);
+  return finish_waiting_statement(context_, run_until_confirmed(execute, /*may_repeat=*/false,
+                                                                /*repeats_after_conflict=*/false));
 }
 
 Result<void> TransactionController::run_until_confirmed(absl::FunctionRef<Result<void>()> execute,
@@ -106,6 +115,10 @@ Result<void> TransactionController::run_until_confirmed(absl::FunctionRef<Result
     return result;
   }
   const std::size_t savepoint_index = undo_log_.create_savepoint("");
+  const auto undo_execution = [&] {
+    if (SessionLocks* locks = context_.find_locks()) locks->restart_waiting_statement();
+    undo_log_.roll_back_to(savepoint_index);
+  };
   context_.sink.begin_withholding();
   const absl::Cleanup finish = [&] {
     context_.sink.end_withholding();
@@ -125,7 +138,7 @@ Result<void> TransactionController::run_until_confirmed(absl::FunctionRef<Result
     }
     context_.sink.discard_withheld_output();
     context_.used_trees.retain_snapshot(*context_.transaction);
-    TRY(statement.restart_execution([&] { undo_log_.roll_back_to(savepoint_index); }));
+    TRY(statement.restart_execution(undo_execution));
   }
 }
 

@@ -99,6 +99,7 @@ Result<void> RowTransaction::begin_statement(StatementKind kind) {
   waiting_.has_current_snapshot = moves_for_each_statement() && statement_count_ == 1 &&
                                   !pages_->get_freshness().is_unconfirmed();
   waiting_.protects_reads = false;
+  waiting_.has_new_lock |= kind == StatementKind::kAdvisoryLock;
   validates_later_reads_ |= kind >= StatementKind::kLocking;
   follows_write_ = has_tried_to_write_;
   follows_row_lock_ = has_row_lock_;

@@ -205,6 +205,10 @@ class RowTransaction final : public Transaction {
     bool is_repeatable = false;
     // It is, or is nested in, a WaitingStatement that confirms all its reads.
     bool is_in_repeatable_statement = false;
+    // Likewise in any WaitingStatement, whose turns are claimed only after its nested statements.
+    bool is_in_statement = false;
+    // The current execution of that has begun a statement after acquiring a named lock.
+    bool has_new_lock = false;
     // Its reads have missed no commit that was acknowledged before it.
     bool has_current_snapshot = false;
     // See KeyRead::is_protected.

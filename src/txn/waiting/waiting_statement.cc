@@ -35,16 +35,29 @@ WaitingStatement::WaitingStatement(RowWaiter& waiter, Transaction& transaction, 
       initial_markers_(rows_.shared_lock_markers_),
       has_current_snapshot_(rows_.waiting_.has_current_snapshot) {
   waiter.begin_statement();
+  rows_.waiting_.is_in_statement = true;
   rows_.waiting_.is_in_repeatable_statement = is_repeatable();
+  begin_execution();
 }
 
 WaitingStatement::~WaitingStatement() {
-  rows_.waiting_.is_in_repeatable_statement = false;
+  rows_.waiting_.is_in_statement = rows_.waiting_.is_in_repeatable_statement = false;
   waiter_.end_statement();
 }
 
 bool WaitingStatement::is_repeatable() const {
   return options_.is_repeatable && rows_.moves_for_each_statement();
+}
+
+void WaitingStatement::begin_execution() {
+  statement_count_ = rows_.statement_count_;
+  rows_.waiting_.has_new_lock = false;
+}
+
+// In PostgreSQL, that statement would have taken a snapshot after the wait.
+bool WaitingStatement::may_precede_holder() const {
+  return rows_.statement_count_ != statement_count_ &&
+         (rows_.waiting_.has_new_lock || waiter_.lacks_turns());
 }
 
 std::span<KeyRead> WaitingStatement::get_reads() const {
@@ -66,11 +79,13 @@ bool WaitingStatement::needs_current_snapshot(const KeyRead& read) const {
 Result<bool> WaitingStatement::confirm_execution(RowWaitOptions wait_options) {
   rows_.reads_.end_read();
   const bool lacks_turns = waiter_.lacks_turns();
-  const bool compares_all_reads = is_repeatable() && !has_current_snapshot_;
+  const bool compares_all_reads =
+      is_repeatable() && (!has_current_snapshot_ || may_precede_holder());
   std::optional<std::uint64_t> round;
-  if (compares_all_reads && (lacks_turns || std::ranges::any_of(get_reads(), [&](const auto& read) {
-                               return needs_current_snapshot(read);
-                             }))) {
+  if (compares_all_reads && !has_current_snapshot_ &&
+      (lacks_turns || std::ranges::any_of(get_reads(), [&](const auto& read) {
+         return needs_current_snapshot(read);
+       }))) {
     // The round overlaps the claims.
     round = rows_.services_.writer.get_sync_points().request_round();
   }
@@ -99,7 +114,7 @@ Result<bool> WaitingStatement::confirm_execution(RowWaitOptions wait_options) {
 }
 
 Result<void> WaitingStatement::prepare_side_effect(const RowWaitOptions& wait_options) {
-  if (is_repeatable() && (!has_current_snapshot_ || waiter_.lacks_turns()))
+  if (is_repeatable() && (!has_current_snapshot_ || waiter_.lacks_turns() || may_precede_holder()))
     return make_restart_error("the turns of its rows, or a current snapshot");
   options_.is_repeatable = false;
   if (waiter_.lacks_turns()) TRY(confirm_execution(wait_options));
@@ -174,6 +189,7 @@ Result<void> WaitingStatement::restart_execution(absl::FunctionRef<void()> undo_
     *number = std::min(*number, first_read_number_);
   }
   undo_writes();
+  begin_execution();
   // No client has seen the results of that execution.
   rows_.shared_lock_markers_ = initial_markers_;
   if (!std::exchange(has_current_snapshot_, true)) TRY(rows_.fiber_.synchronize());

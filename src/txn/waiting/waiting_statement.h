@@ -44,6 +44,10 @@ class WaitingStatement {
   Result<void> restart_execution(absl::FunctionRef<void()> undo_writes);
 
  private:
+  void begin_execution();
+  // Returns whether a nested statement may have missed the commit of the previous holder of a lock
+  // or turn that this execution needs.
+  [[nodiscard]] bool may_precede_holder() const;
   [[nodiscard]] std::span<KeyRead> get_reads() const;
   [[nodiscard]] bool has_turn(const KeyRead& read) const;
   [[nodiscard]] bool needs_current_snapshot(const KeyRead& read) const;
@@ -55,6 +59,8 @@ class WaitingStatement {
   RowTransaction& rows_;
   Options options_;
   std::uint64_t first_read_number_;
+  // That of rows_ at the start of the execution.
+  std::size_t statement_count_ = 0;
   SharedLockMarkers initial_markers_;
   // The snapshot has every commit that was acknowledged before the statement.
   bool has_current_snapshot_;
