@@ -17,6 +17,7 @@ Each decision has its problem, the options with their numbers, and what failed. 
 | [Cascading aborts](decisions/cascades.md) | Extended by emptied records |
 | [A lost vote should abort only true dependents](decisions/emptied-records.md) | In use |
 | [A committer without the writer's lock](decisions/committer.md) | In part. The lock's holder submits for other threads |
+| [The slowest 1% of service traffic](decisions/services-tail.md) | Findings, and the next design for each missed target |
 | [The latency of interactive transactions](decisions/interactive-latency.md) | In use |
 | [Skipping logs in sync_logs](decisions/skipped-logs.md) | In use |
 | [One writer on many threads](decisions/writer-threads.md) | In use |
@@ -95,7 +96,7 @@ Each decision has its problem, the options with their numbers, and what failed. 
 | [Measuring against peers](decisions/peers.md) | Findings on an earlier build |
 | [Every interface against PostgreSQL](decisions/interfaces.md) | Findings on an earlier build |
 | [Power loss and throughput on separate machines](decisions/separate-machines.md) | Findings on an earlier build |
-| [Loading and serving 200 GB](decisions/large-run.md) | Findings |
+| [Loading and serving 200 and 500 GB](decisions/large-run.md) | Findings |
 | [An independent review](decisions/review.md) | Findings on an earlier build |
 | [Review of the fault tests that were relaxed before commit `9e4685c`](decisions/review-of-relaxed-tests.md) | Findings on an earlier build |
 | [Four cluster tests failed in one run under ASan](decisions/tests-that-failed-under-asan.md) | Findings on an earlier build |
@@ -115,7 +116,7 @@ Each decision has its problem, the options with their numbers, and what failed. 
 | [Partitioning](decisions/partitioning.md) | In use |
 | [The change feed](decisions/change-feed.md) | In use |
 | [`LISTEN`, `NOTIFY` and `LOCK TABLE`](decisions/notifications.md) | In use |
-| [Temporary tables](decisions/temporary-tables.md) | Not built |
+| [Temporary tables](decisions/temporary-tables.md) | In use |
 | [Nested statements and PL/pgSQL](decisions/plpgsql.md) | In use |
 | [Sharing plans between unprepared statements](decisions/query-templates.md) | In use |
 | [Choosing indexes and join methods at run time](decisions/run-time-plan-choices.md) | In use |

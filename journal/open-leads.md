@@ -56,6 +56,10 @@ related bug. The confirmed open bugs are the [known issues](../docs/known-issues
 | Sequences | `setval(s, greatest(currval(s), max(id)))` can get `0A000` |
 | Backups | If `ALTER DOMAIN` makes a view's composite literal or a cast in a `CHECK` invalid, a logical restore loads every row but reports that statement |
 | Portals | `FETCH` from a bound but unexecuted `RETURNING` portal is described as `NoData`, or gets `0A000` |
+| Temporary tables | `TRUNCATE` and `DISCARD TEMP` succeed with a pending deferred foreign key check, where PostgreSQL gives `55006`. Updating 100,000 rows 100 times in one transaction gets `53200` |
+| Temporary tables | With 2,000 of them, `SELECT 1` takes 4 to 11 ms. With any, a cursor that calls a function can get `0A000` after a write |
+| Locks | Under `wait`, `FOR NO KEY UPDATE SKIP LOCKED` skips a row that is held `FOR KEY SHARE SKIP LOCKED`. One of 9,300 waiting transactions got `40001` without a fault. A `LOCK TABLE` that `ROLLBACK TO` has undone can still fail the commit |
+| Speed | Beside bulk loads, deletes, index builds and faults, 2% of short inserts with a serial key got `40001`, and five took 20 s |
 
 ## From reading the code
 
@@ -65,13 +69,15 @@ related bug. The confirmed open bugs are the [known issues](../docs/known-issues
 - `pg_dump` refuses a view with both `NATURAL JOIN` and a grouped primary key after a colliding `ADD COLUMN`.
 - A copied repository shares the original's archive hold, so a stopped archiver of one can get a reported gap.
 - A backup's pages pass through one machine. The refusal of an S3 server that ignores conditional writes has no test.
-- A repair writes 3 to 5 bytes per byte, so a disk of 305 MB/s copies 56 MB/s under load and 130 without.
+- Beside commits, a repair writes 2 to 5 bytes per byte. Keeping the redo of uncopied ranges under another key prefix could end that ([trials](decisions/repair-speed.md#write-amplification-beside-commits)).
+- `PageTransfer` does not look at free space, which may be why a page copy filled a disk.
 - With 240 storage nodes, a writer sends 7,200 frames a second when idle and 43,000 under load. Some bookings then took 18 s, for an unknown reason.
 - The busiest writer sends 21 KB per commit of `large-application`, also on cached data.
-- An index build uses one writer, and reads its table twice. `CREATE INDEX` and loads of random keys run at half of PostgreSQL's speed.
-- `cluster status` reports saturated nodes as down after 1.2 s. `bench run` does not start while one writer is unreachable.
+- An index build uses one writer, merges on one thread, and reads its table twice. Loads of random keys run at half of PostgreSQL's speed.
+- Every node connects to every other, at 0.2 MB per peer.
+- `cluster status` reports saturated nodes as down after 1.2 s.
 - Foreign key validation and `verify --tables` restart their table after a writer's death.
-- The busiest writer holds its lock 65% of the time at 7,000 commits/s, and 40,000/s needs 11,000. See [the committer](decisions/committer.md).
+- [The committer](decisions/committer.md) and [service traffic](decisions/services-tail.md) have the next design for each missed speed target.
 - With the one default SQL thread of a small machine, sysbench reads run at a quarter of PostgreSQL's speed.
 - In two fault runs with waiting sessions, 14 and 31 transactions took over 6 s. The same seeds did not repeat it.
 - A step of a restore has a timeout of 5 minutes, so it needs about 1 to 3 MB/s. Two scan timeouts of 160 s can end a backup.
@@ -86,18 +92,18 @@ related bug. The confirmed open bugs are the [known issues](../docs/known-issues
 - A load of random keys into an uncached sharded index does not overlap its page fetches.
 - The reservation of a lost lock guard's leaf has no test, because its only symptom is a stall.
 - `COPY` into a partitioned table does not prefetch the partitions' unique keys, and `ATTACH` scans even if a `CHECK` implies the bounds.
-- psql's `\dP+` needs `pg_size_pretty(numeric)`, and pgcli's list of functions needs arrays that start at 0.
+- psql's `\dd`, `\dO` and `\db+` fail with `0A000`.
 - A read-only `READ COMMITTED` transaction takes no lock for `LOCK TABLE` in a weak mode, so it does not exclude an `ACCESS EXCLUSIVE` holder.
 - An `ALTER PUBLICATION` that is followed at once by a `REFRESH` could start a copy before the check for a partition under two names.
 
 ## Tests
 
 - About 1.5% of the seeds of `quorate_simulator --waits` fail with a needless `40001`, some because small transactions spill there. One had an unexpected `40P01`.
-- With its earlier workload of 40 batches, `BulkPlacementTest.LoadersOnThreeWriters*` fails 11 of 100 seeds with one burst of claim releases. Its present limit probably absorbs one.
 - No test notices if `SyncPoints::request_point` shares the sync point of an earlier round.
 - The promise check lacks notifications and the change feed.
 - `--cache-lag-ms` delays reads by only about 5 ms, because a writer then follows the log replicas. Tests with it are weaker than they seem.
 - The page oracle unites the horizons of all writers, so under faults it can miss a needless `72000` of one of them.
 - The model lacks a repair beside a failed move. `restore --verify-only` does not read the catalog.
+- `WorkloadTest.ApplicationMixesKeepTheInvariants` and `CrashTest.AcknowledgedCommitsSurviveSigkillOfEveryProcess` each failed once, and the output was not kept. They then passed 61 and 50 repetitions.
 - Cluster tests fail if every node stalls for seconds. Eight did in three runs, once with 20% of the CPU time stolen
   by the host. The cause of those stalls was not established; see [the test failures](decisions/tests-that-failed-under-asan.md).
