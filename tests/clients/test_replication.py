@@ -320,6 +320,30 @@ def test_publications_with_different_roots_copy_no_row_twice(publisher, subscrib
     execute(subscriber, "DROP SUBSCRIPTION copy")
 
 
+def test_refresh_before_the_stream_error_copies_no_row_twice(publisher, subscriber):
+    for dsn in publisher, subscriber:
+        execute(dsn, "CREATE TABLE scans (id int) PARTITION BY LIST (id);"
+                     "CREATE TABLE other_scans PARTITION OF scans DEFAULT")
+    execute(publisher, "INSERT INTO scans VALUES (1), (2);"
+                       "CREATE PUBLICATION roots FOR TABLE scans;"
+                       "CREATE PUBLICATION everything FOR ALL TABLES")
+    execute(subscriber,
+            f"CREATE SUBSCRIPTION copy CONNECTION '{publisher}' PUBLICATION roots, everything")
+    wait_for_subscriber(publisher, subscriber)
+    # The apply worker starts the copy after this insertion, and only then reads the error.
+    with psycopg.connect(subscriber) as blocker:
+        blocker.execute("LOCK other_scans IN SHARE MODE")
+        execute(publisher, "INSERT INTO scans VALUES (3)")
+        wait_until(lambda: execute(subscriber, "SELECT 1 FROM pg_locks WHERE NOT granted"))
+        execute(publisher, "ALTER PUBLICATION roots SET (publish_via_partition_root = true)")
+        execute(subscriber, "ALTER SUBSCRIPTION copy REFRESH PUBLICATION")
+    wait_until(lambda: execute(subscriber, "SELECT 1 FROM pg_stat_subscription_stats "
+                                           "WHERE sync_error_count > 0 UNION ALL "
+                                           "SELECT 1 FROM scans HAVING count(*) > 3"))
+    assert execute(subscriber, "TABLE scans ORDER BY id") == [(1,), (2,), (3,)]
+    execute(subscriber, "DROP SUBSCRIPTION copy")
+
+
 def test_test_decoding_prints_what_postgresql_prints(publisher, subscriber):
     def list_changes(dsn):
         execute(dsn, TYPES_SCHEMA + "CREATE PUBLICATION everything FOR ALL TABLES")

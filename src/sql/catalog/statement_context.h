@@ -156,6 +156,8 @@ class StatementContext {
   ChangeBuffer changes;
   UsedTrees used_trees;
   TableFreezes freezes;
+  // The arguments of pg_get_publication_tables in this transaction. See check_initial_copy.
+  std::vector<std::string> listed_publication_names;
 };
 
 // Makes context resolve names by kStoredSearchPath for as long as it lives.

@@ -469,13 +469,28 @@ Result<const SequenceSchema*> SequenceCache::get_last_sequence() const {
                     "lastval is not yet defined in this session");
 }
 
+SequenceCache::CurrentValues SequenceCache::get_current_values() const {
+  CurrentValues saved{.last_sequence_id = last_sequence_id_};
+  for (const State* state : used_states_) {
+    saved.values.push_back(state->current_value);
+  }
+  return saved;
+}
+
+void SequenceCache::restore_current_values(const CurrentValues& saved) {
+  for (std::size_t index = 0; index < used_states_.size(); ++index) {
+    State& state = *used_states_[index];
+    state.current_value = index < saved.values.size() ? saved.values[index] : state.initial_value;
+  }
+  last_sequence_id_ = saved.last_sequence_id;
+}
+
 void SequenceCache::rewind_transaction() {
   context_.transaction_state.sequence_log.rewind();
+  restore_current_values({.last_sequence_id = initial_last_sequence_id_});
   for (State* state : used_states_) {
-    state->current_value = state->initial_value;
     state->unconfirmed_counter.reset();
   }
-  last_sequence_id_ = initial_last_sequence_id_;
 }
 
 void SequenceCache::end_transaction() {

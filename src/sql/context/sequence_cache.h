@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -30,6 +32,13 @@ enum class SequenceCaller : std::uint8_t { kExplicit, kColumnDefault };
 // snapshot's, unless the transaction has changed it. Each sequence argument is of context.catalog.
 class SequenceCache {
  public:
+  // The results of currval and lastval at one time of a transaction.
+  struct CurrentValues {
+    // One for each sequence that the transaction has used, in the order of first use.
+    absl::InlinedVector<std::optional<std::int64_t>, 4> values;
+    ObjectId last_sequence_id = 0;
+  };
+
   explicit SequenceCache(SessionContext& context) : context_(context) {}
 
   // Call when requests arrive. Their values follow every reservation acknowledged until then.
@@ -63,6 +72,10 @@ class SequenceCache {
   Result<std::int64_t> read_current_value(const SequenceSchema& sequence);
   // Returns the sequence whose current value lastval returns.
   [[nodiscard]] Result<const SequenceSchema*> get_last_sequence() const;
+
+  // For the repetition of a statement. Later calls of nextval still return new values.
+  [[nodiscard]] CurrentValues get_current_values() const;
+  void restore_current_values(const CurrentValues& saved);
 
   // Makes the calls of the current transaction repeat their results, for its re-execution.
   void rewind_transaction();

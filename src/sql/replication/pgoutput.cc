@@ -6,6 +6,7 @@
 #include "sql/catalog/object_names.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/replication/output_plugin.h"
+#include "sql/replication/published_names.h"
 #include "types/bytes.h"
 #include "types/wire_format.h"
 
@@ -112,27 +113,8 @@ class Pgoutput final : public OutputPlugin {
 
   [[nodiscard]] bool has_binary_output() const override { return true; }
 
-  // A subscriber copies each table that pg_publication_tables lists for any of its publications,
-  // so it would copy a row that they publish under two names twice.
   [[nodiscard]] Result<void> check_publications() const override {
-    if (options_.publication_names.size() < 2) return {};
-    const Catalog& catalog = *context_.catalog;
-    for (const TableSchema* table : catalog.list_objects<TableSchema>()) {
-      std::optional<TablePublication> first;
-      for (const std::string& name : options_.publication_names) {
-        const PublicationSchema* const publication = find_publication(catalog, name);
-        if (publication == nullptr) continue;
-        const auto entry = find_table_publication(catalog, *table, *publication);
-        if (!first) first = entry;
-        if (!entry || entry->target.level == first->target.level) continue;
-        return make_error(ErrorCode::kFeatureNotSupported,
-                          R"(publications "{}" and "{}" publish table "{}" under different names, )"
-                          "which one consumer cannot combine; set publish_via_partition_root in "
-                          "both or neither, and list the same partitioned table",
-                          first->name, name, table->name);
-      }
-    }
-    return {};
+    return check_published_names(*context_.catalog, options_.publication_names);
   }
 
   Result<bool> includes_event(const TableVersion& table, TriggerEvent event) override {

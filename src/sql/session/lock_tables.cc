@@ -11,6 +11,7 @@
 #include "sql/plan/privileges.h"
 #include "txn/conflict_error.h"
 #include "txn/internal_trees.h"
+#include "txn/waiting/waiting_statement.h"
 
 namespace quorate {
 namespace {
@@ -83,7 +84,7 @@ Result<void> read_all_rows(SessionContext& context, const TableSchema& table, Re
 Result<void> lock_tables(const ast::LockTables& statement, SessionContext& context,
                          TransactionController& transactions) {
   // A read-only transaction validates nothing at its commit.
-  TRY(context.check_writable("LOCK TABLE"));
+  if (statement.mode >= Mode::kMaintenance) TRY(context.check_writable("LOCK TABLE"));
   TRY(transactions.acquire_snapshot());
   std::vector<ObjectId> locked_ids;
   // A name can stand for another table at the snapshot that follows the wait.
@@ -96,6 +97,7 @@ Result<void> lock_tables(const ast::LockTables& statement, SessionContext& conte
                                              : transactions.begin_table_lock());
   }
   if (statement.mode <= Mode::kMaintenance) return {};
+  WaitingStatement::declare_table_lock(context.get_shared_transaction());
   for (const ObjectId id : locked_ids) {
     const bool is_shared = statement.mode == Mode::kShare;
     TRY(read_all_rows(context, *context.catalog->find_object<TableSchema>(id),

@@ -10,6 +10,7 @@
 #include "sql/foreign_key/after_triggers.h"
 #include "sql/plan/privileges.h"
 #include "sql/plan_cache/plan_properties.h"
+#include "sql/replication/published_names.h"
 
 namespace quorate {
 namespace {
@@ -346,6 +347,11 @@ Result<CommandTag> StatementExecutor::execute_copy(const ast::CopyStatement& sta
   }
   context_.transaction_state.execution.has_read_tables = true;
   TRY(transactions_.record_plan(*plan.query));
+  if (context_.transaction_state.imported_snapshot) {
+    for (const RelationAccess& access : plan.query->accesses) {
+      TRY(check_initial_copy(context_, access.id));
+    }
+  }
   // The plan points into the catalog, which a nested statement can replace.
   const std::shared_ptr<const Catalog> catalog = context_.get_catalog();
   const auto copy_rows = [&] {

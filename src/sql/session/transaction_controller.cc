@@ -588,6 +588,7 @@ void TransactionController::detach_transaction() {
   context_.written_rows.clear();
   context_.changes.state = {};
   context_.used_trees.clear();
+  context_.listed_publication_names.clear();
   context_.set_transaction(nullptr);
 }
 

@@ -115,9 +115,14 @@ Result<void> TransactionController::run_until_confirmed(absl::FunctionRef<Result
     return result;
   }
   const std::size_t savepoint_index = undo_log_.create_savepoint("");
+  // Unlike a rollback to a savepoint, a repetition also restores these.
+  const SequenceCache::CurrentValues sequence_values = context_.sequences.get_current_values();
+  const auto random_state = context_.evaluation.random;
   const auto undo_execution = [&] {
     if (SessionLocks* locks = context_.find_locks()) locks->restart_waiting_statement();
     undo_log_.roll_back_to(savepoint_index);
+    context_.sequences.restore_current_values(sequence_values);
+    context_.evaluation.random = random_state;
   };
   context_.sink.begin_withholding();
   const absl::Cleanup finish = [&] {

@@ -400,9 +400,12 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::Notify& stateme
 Result<CommandTag> StatementExecutor::execute_utility(const ast::LockTables& statement,
                                                       Portal& portal) {
   const bool is_only_statement = is_standalone_ && !context_.transaction_state.has_other_statement;
-  // Such a lock protects no write. pg_dump takes one on each table.
+  // One snapshot is consistent without a lock. pg_dump takes one on each table.
+  const bool only_reads_one_snapshot =
+      context_.settings.is_read_only() &&
+      context_.settings.get_isolation() != IsolationLevel::kReadCommitted;
   if (statement.mode < ast::LockTables::Mode::kMaintenance &&
-      (is_only_statement || context_.settings.is_read_only())) {
+      (is_only_statement || only_reads_one_snapshot)) {
     // The tag of that result points into the temporary statement.
     TRY(execute_utility(ast::NoOperation{statement.tables, "LOCK TABLE"}, portal));
     return CommandTag{"LOCK TABLE"};

@@ -93,6 +93,8 @@ Result<void> generate_publication_tables(StatementContext& context, Arguments ar
                                          const RowAppender& append_row) {
   const PublicationSchema* publication =
       TRY(resolve_publication(*context.catalog, arguments[0].get_string()));
+  if (std::ranges::count(context.listed_publication_names, publication->name) == 0)
+    context.listed_publication_names.push_back(publication->name);
   for (const PublishedEntry& entry : list_entries_of(*context.catalog, *publication)) {
     std::vector<std::uint16_t> column_ids;
     for (const std::uint16_t index : entry.column_indexes) {

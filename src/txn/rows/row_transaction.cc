@@ -680,7 +680,7 @@ void RowTransaction::roll_back_to(SavepointId savepoint) {
     read.on_leaf_conflict = kIgnore;
     read.is_written = false;
     // The turns of these rows end too.
-    if (moves_for_each_statement() &&
+    if (moves_for_each_statement() && !waiting_.has_table_lock &&
         (read.kind == KeyRead::Kind::kRange || !read.range.begin.empty()) &&
         (read.mode >= ReadMode::kSnapshot || read.is_validated_search)) {
       read.protect();

@@ -196,11 +196,13 @@ class RowTransaction final : public Transaction {
  private:
   friend class WaitingStatement;
 
-  // With TransactionOptions::waits_for_rows. Except for the first, they describe the current
+  // With TransactionOptions::waits_for_rows. Except for the first two, they describe the current
   // statement.
   struct WaitingState {
     // It has used a row without its turn, so no later read may be protected.
     bool lacks_turn = false;
+    // See WaitingStatement::declare_table_lock.
+    bool has_table_lock = false;
     // See WaitingStatement::announce_statement.
     bool is_repeatable = false;
     // It is, or is nested in, a WaitingStatement that confirms all its reads.

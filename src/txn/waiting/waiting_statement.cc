@@ -27,6 +27,11 @@ void WaitingStatement::announce_statement(Transaction& transaction, bool is_repe
     rows->waiting_.is_repeatable = is_repeatable;
 }
 
+void WaitingStatement::declare_table_lock(Transaction& transaction) {
+  if (auto* const rows = dynamic_cast<RowTransaction*>(&transaction))
+    rows->waiting_.has_table_lock = true;
+}
+
 WaitingStatement::WaitingStatement(RowWaiter& waiter, Transaction& transaction, Options options)
     : waiter_(waiter),
       rows_(dynamic_cast<RowTransaction&>(transaction)),
@@ -105,7 +110,7 @@ Result<bool> WaitingStatement::confirm_execution(RowWaitOptions wait_options) {
     return make_conflict_error("a concurrent update");
   }
   if (is_repeatable()) {
-    if (waiter_.has_all_turns()) TRY(protect_reads());
+    if (waiter_.has_all_turns() && !rows_.waiting_.has_table_lock) TRY(protect_reads());
     rows_.pages_->get_freshness().set_fresh();
     rows_.waiting_.has_current_snapshot = true;
   }

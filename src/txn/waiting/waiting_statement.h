@@ -24,6 +24,9 @@ class WaitingStatement {
   // current snapshot, because confirm_execution compares its reads with one.
   static void announce_statement(Transaction& transaction, bool is_repeatable);
 
+  // Other waiting transactions pass a table lock, so no later read of its holder is protected (Q4).
+  static void declare_table_lock(Transaction& transaction);
+
   // Call before the first execution.
   WaitingStatement(RowWaiter& waiter, Transaction& transaction, Options options);
   WaitingStatement(const WaitingStatement&) = delete;

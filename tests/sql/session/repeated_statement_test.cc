@@ -7,8 +7,8 @@ namespace {
 class RepeatedStatementTest : public SimulatedSessionFixture {
  protected:
   RepeatedStatementTest() {
-    holder_.run_statements(
-        {"CREATE TABLE counters (total bigint); INSERT INTO counters VALUES (0)"});
+    holder_.run_statements({"CREATE TABLE counters (total bigint); INSERT INTO counters VALUES (0)",
+                            "CREATE SEQUENCE numbers; CREATE SEQUENCE other_numbers START 500"});
     for (Client* client : {&holder_, &waiter_}) {
       client->run_statements({"SET quorate.on_conflict = wait"});
     }
@@ -30,6 +30,20 @@ class RepeatedStatementTest : public SimulatedSessionFixture {
   Client& holder_ = connect_client(0);
   Client& waiter_ = connect_client(1);
 };
+
+TEST_F(RepeatedStatementTest, ReadsTheSequenceValuesOfItsStart) {
+  waiter_.run_statements({"SELECT nextval('numbers')"});
+  EXPECT_EQ(execute_after_wait("UPDATE counters SET total = lastval() * 10 + currval('numbers') "
+                               "RETURNING total, nextval('numbers') > 1, "
+                               "nextval('other_numbers') >= 500"),
+            "11|t|t");
+}
+
+TEST_F(RepeatedStatementTest, ForgetsTheSequenceValuesOfAnUndoneExecution) {
+  EXPECT_EQ(execute_after_wait("UPDATE counters SET total = nextval('numbers') WHERE total = 0"),
+            "UPDATE 0");
+  EXPECT_THAT(waiter_.execute_query("SELECT currval('numbers')"), has_responses("ERROR 55000"));
+}
 
 TEST_F(RepeatedStatementTest, UndoesOneAcquisitionOfASessionLock) {
   waiter_.run_statements({"SELECT pg_advisory_lock(7), pg_advisory_lock(7)"});

@@ -311,6 +311,23 @@ TEST_F(SessionLocksTest, WeakTableLocksExcludeTheModesThatConflictInPostgres) {
   EXPECT_EQ(try_lock("ACCESS EXCLUSIVE"), "SELECT 1");
 }
 
+TEST_F(SessionLocksTest, WeakTableLockKeepsTheStatementsOfAReadOnlyTransactionConsistent) {
+  const std::string reader =
+      "BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY; LOCK jobs IN ACCESS SHARE MODE";
+  session_.run_statements(reader);
+  const PendingResult holder = start_query(peer_, "BEGIN; LOCK jobs; DELETE FROM jobs; COMMIT");
+  EXPECT_THAT(session_.select_rows("SELECT count(*) FROM jobs"), has_responses("3"));
+  session_.run_statements("COMMIT");
+  EXPECT_EQ(wait_for_last_response(holder), "COMMIT");
+
+  peer_.run_statements("BEGIN; LOCK jobs; INSERT INTO jobs VALUES (9)");
+  const PendingResult waiter = start_query(session_, reader);
+  ASSERT_TRUE(waiter->empty());
+  peer_.run_statements("COMMIT");
+  EXPECT_EQ(wait_for_last_response(waiter), "LOCK TABLE");
+  EXPECT_THAT(session_.select_rows("SELECT id FROM jobs"), has_responses("9"));
+}
+
 TEST_F(SessionLocksTest, ConcurrentWriteFailsTheHolderOfATableLock) {
   for (const char* isolation : {"REPEATABLE READ", "READ COMMITTED"}) {
     for (const char* mode : {"SHARE", "EXCLUSIVE"}) {
