@@ -93,12 +93,12 @@ related bug. The confirmed open bugs are the [known issues](../docs/known-issues
 - The reservation of a lost lock guard's leaf has no test, because its only symptom is a stall.
 - `COPY` into a partitioned table does not prefetch the partitions' unique keys, and `ATTACH` scans even if a `CHECK` implies the bounds.
 - psql's `\dd`, `\dO` and `\db+` fail with `0A000`.
-- A read-only `READ COMMITTED` transaction takes no lock for `LOCK TABLE` in a weak mode, so it does not exclude an `ACCESS EXCLUSIVE` holder.
-- An `ALTER PUBLICATION` that is followed at once by a `REFRESH` could start a copy before the check for a partition under two names.
 
 ## Tests
 
-- About 1.5% of the seeds of `quorate_simulator --waits` fail with a needless `40001`, some because small transactions spill there. One had an unexpected `40P01`.
+- About 1% of the seeds of `quorate_simulator --waits` fail with a needless `40001`. A trial passed 1,000 seeds by giving spills and the
+  records of aborted transaction ids the mark of Q4, together with snapshot moves across unrelated schema changes. It was not finished or reviewed.
+- No seed reaches the spare sequence ranges, because their thresholds are not drawn.
 - No test notices if `SyncPoints::request_point` shares the sync point of an earlier round.
 - The promise check lacks notifications and the change feed.
 - `--cache-lag-ms` delays reads by only about 5 ms, because a writer then follows the log replicas. Tests with it are weaker than they seem.
