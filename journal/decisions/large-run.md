@@ -134,7 +134,7 @@ frames a second, which raised the round trip of this network to 37 ms.
 ## The run with 500 GB
 
 [The manual](../../docs/separate-machines.md#500-gb-of-the-application-mix) has the results. It took 16 writers of 8 cores for the load and six afterwards, and
-60 storage nodes of 2 cores. All tests of this section together used 450 core-hours.
+60 storage nodes of 2 cores. All tests of this section together used 478 core-hours.
 
 | Measurement | Build |
 |---|---|
@@ -190,6 +190,9 @@ on a disk that took 757 MB/s from `dd`. So with two cores the limit is the proce
 
 Six parts sent all segments in 427 to 492 s, and the verification took 166 s. No node was ever more than 0.1 GB above its final size, and none had a file in `pages/damaged`.
 The backup had only seconds of log, because no transaction ran beside it.
+
+`bench check --connections 56` on the restored cluster was stopped after 17 minutes, when the budget ended. It reports only at its end. One writer had read 16.9 million pages by then, against about 10 million
+for the whole check of the source. The likely cause is that 56 connections evicted each other's pages from the default cache of 2 GiB, where the source had 24 connections and 20 GiB. That is unconfirmed.
 
 ### More writers
 
