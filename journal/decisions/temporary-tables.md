@@ -20,8 +20,9 @@ no more than a query, and must not disturb other sessions.
   temporary change leaves identical. The commit protocol compares shared parts, so it needed no new rule.
 - **Undo:** an entry of `UndoLog`, not savepoints of the wrapper. A savepoint can be older than the wrapper, and a re-execution needs the same entry.
 - **Rows stay in memory.** Spilling needs a file format for ordered trees with undo. The limit is 1 GiB, within the writer's memory pool.
-- **Dependencies:** a session cannot see another's objects, so it cannot refuse a drop for them. The owner removes each dependent object when it next
-  loads a catalog. Keeping it would leave a column whose type does not exist.
+- **Dependencies:** a session cannot see another's objects, so it cannot refuse a drop for them. The owner's queries then fail with `55000`
+  until `DISCARD ALL`. Keeping the object usable would leave a column whose type does not exist. The first version removed it, which lost its rows
+  silently and resolved its name to a permanent table. Failing only the statements that name it needs a new kind of catalog entry.
 - **Cursors:** temporary trees have no snapshots, so a cursor that could read one is not deferred.
 - **Privileges:** a view and a `SECURITY DEFINER` routine act as the superuser here, so other roles cannot create temporary ones.
 

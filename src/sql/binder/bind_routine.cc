@@ -80,6 +80,27 @@ std::size_t rank_domain_match(const Candidate& candidate, std::span<const Expres
   return match_count;
 }
 
+// Arrays, window functions and polymorphic routines drop the domain of a value, so only a constant
+// is known to have a base type in PostgreSQL too.
+bool may_have_lost_domain(const Expression& argument) {
+  const auto* parameter = argument.get_if<plan::ParameterReference>();
+  return !argument.type.is_domain() && argument.type.id != TypeId::kUnknown &&
+         argument.get_if<plan::Constant>() == nullptr &&
+         (parameter == nullptr || !parameter->is_literal);
+}
+
+// Returns whether such an argument decides between candidates that differ only in domains.
+bool depends_on_lost_domain(const Candidate& left, const Candidate& right,
+                            std::span<const Expression> arguments) {
+  for (std::size_t index = 0; index < arguments.size(); ++index) {
+    if (left.declared_types[index] != right.declared_types[index] &&
+        may_have_lost_domain(arguments[index])) {
+      return true;
+    }
+  }
+  return false;
+}
+
 // Domains, defaults and VARIADIC can give several candidates the same base types. The better
 // rank_domain_match then wins, then the earlier namespace, and then a routine that is not variadic.
 Result<Candidate> select_candidate(const Catalog& catalog, const ast::FunctionCall& call,
@@ -89,6 +110,7 @@ Result<Candidate> select_candidate(const Catalog& catalog, const ast::FunctionCa
   std::vector<Candidate> candidates;
   std::vector<Overload> overloads;
   std::vector<bool> is_ambiguous;
+  std::vector<bool> needs_domain(routines.size());
   for (const RoutineSchema* routine : routines) {
     const std::optional<Candidate> candidate = match_parameters(*routine, call, types.size());
     if (!candidate) continue;
@@ -100,6 +122,8 @@ Result<Candidate> select_candidate(const Catalog& catalog, const ast::FunctionCa
       overloads.push_back(candidate->overload);
       is_ambiguous.push_back(false);
     } else if (candidate->declared_types != candidates[index].declared_types) {
+      if (depends_on_lost_domain(*candidate, candidates[index], arguments))
+        needs_domain[index] = true;
       const auto order = rank_domain_match(*candidate, arguments) <=>
                          rank_domain_match(candidates[index], arguments);
       if (std::is_lt(order)) continue;
@@ -114,9 +138,14 @@ Result<Candidate> select_candidate(const Catalog& catalog, const ast::FunctionCa
   }
   const std::size_t index =
       TRY(select_overload(call.name.name, CallSyntax::kFunction, overloads, types)).index;
-  if (!is_ambiguous[index]) return candidates[index];
-  return make_error(ErrorCode::kAmbiguousFunction, "{} is not unique",
-                    describe_call(call.name.name, CallSyntax::kFunction, types));
+  if (!is_ambiguous[index] && !needs_domain[index]) return candidates[index];
+  Failure failure = make_error(ErrorCode::kAmbiguousFunction, "{} is not unique",
+                               describe_call(call.name.name, CallSyntax::kFunction, types));
+  if (needs_domain[index]) {
+    failure.value()->hint =
+        "The overloads differ only in domains. Cast the argument to the domain, or rename one.";
+  }
+  return failure;
 }
 
 // Returns the parameter types of the built-in function that the call resolves to, if there is one.

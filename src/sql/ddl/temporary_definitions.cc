@@ -1,7 +1,6 @@
 #include "sql/ddl/temporary_definitions.h"
 
 #include <algorithm>
-#include <map>
 #include <ranges>
 
 #include "base/overloaded.h"
@@ -139,23 +138,21 @@ Result<void> check_temporary_definitions(const CatalogEditor& editor) {
 
 Result<std::shared_ptr<const Catalog>> add_temporary_objects(
     const std::shared_ptr<const Catalog>& shared_catalog, const Catalog& source) {
-  Catalog::ObjectMap objects = source.list_temporary_objects();
-  std::map<ObjectId, std::vector<ObjectId>> dependents_by_id;
-  std::vector<ObjectId> omitted_ids;
+  const Catalog::ObjectMap objects = source.list_temporary_objects();
   for (const auto& [id, object] : objects) {
     for (const ObjectId referenced_id : TRY(list_referenced_ids(source, *object))) {
-      if (is_temporary_id(referenced_id)) {
-        dependents_by_id[referenced_id].push_back(id);
-      } else if (!has_same_interface(source, *shared_catalog, referenced_id)) {
-        omitted_ids.push_back(id);
+      if (is_temporary_id(referenced_id) ||
+          has_same_interface(source, *shared_catalog, referenced_id)) {
+        continue;
       }
+      Failure failure = make_error(
+          ErrorCode::kObjectNotInPrerequisiteState,
+          R"(temporary object "{}" depends on "{}", which another session has dropped, renamed, )"
+          "altered or overloaded",
+          get_object_name(*object), get_object_name(*source.find_any_object(referenced_id)));
+      failure.value()->hint = "Run DISCARD ALL or reconnect, which drops all temporary objects.";
+      return failure;
     }
-  }
-  while (!omitted_ids.empty()) {
-    const ObjectId id = omitted_ids.back();
-    omitted_ids.pop_back();
-    if (objects.erase(id) > 0)
-      std::ranges::copy(dependents_by_id[id], std::back_inserter(omitted_ids));
   }
   return Catalog::derive_catalog(shared_catalog, objects);
 }

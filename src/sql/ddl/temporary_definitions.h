@@ -20,8 +20,8 @@ namespace quorate {
 Result<void> check_temporary_definitions(const CatalogEditor& editor);
 
 // Returns shared_catalog with the temporary objects of source. Other sessions cannot see what those
-// depend on, so the result omits each whose dependency they have dropped, renamed, retyped or
-// overloaded.
+// depend on, so this fails if they have dropped, renamed, retyped or overloaded a dependency.
+// Omitting the object instead would resolve its name to a permanent one.
 Result<std::shared_ptr<const Catalog>> add_temporary_objects(
     const std::shared_ptr<const Catalog>& shared_catalog, const Catalog& source);
 

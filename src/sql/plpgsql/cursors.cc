@@ -17,7 +17,7 @@ void CursorSet::open_cursor(VariableIndex cursor, std::unique_ptr<StoredRows> ro
   cursors_[cursor] = {.rows = std::move(rows), .opening_number = ++opening_count_};
 }
 
-Result<CursorSet::FetchResult> CursorSet::move_cursor(VariableIndex cursor,
+Result<CursorSet::FetchResult> CursorSet::move_cursor(SessionContext& context, VariableIndex cursor,
                                                       FetchCursor::Direction direction,
                                                       std::int64_t count) {
   using enum FetchCursor::Direction;
@@ -26,7 +26,13 @@ Result<CursorSet::FetchResult> CursorSet::move_cursor(VariableIndex cursor,
   count = std::clamp(direction == kBackward ? -count : count, -end, end);
   std::int64_t origin = state.position;
   if (direction == kAbsolute) origin = count < 0 ? end : 0;
-  state.position = std::clamp<std::int64_t>(origin + count, 0, end);
+  const std::int64_t position = std::clamp<std::int64_t>(origin + count, 0, end);
+  if (const CursorLocks* locks = state.rows->locks.get()) {
+    for (std::int64_t index = state.position; index < std::min(position, end - 1); ++index) {
+      TRY(locks->check_unchanged(context, index));
+    }
+  }
+  state.position = position;
   const bool is_on_row = state.position != 0 && state.position != end;
   FetchResult result{.row_count = is_on_row ? 1U : 0U, .columns = state.rows->columns};
   // These two count the rows that they pass.

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "sql/parser/plpgsql_ast.h"
+#include "sql/plpgsql/cursor_locks.h"
 #include "sql/plpgsql/variables.h"
 #include "sql/spill/row_store.h"
 
@@ -22,6 +23,8 @@ struct StoredRows {
   // Null if there is no row.
   std::unique_ptr<RowStore> rows;
   Columns columns;
+  // Null unless these are the rows of a cursor with a locking clause.
+  std::unique_ptr<CursorLocks> locks;
 };
 
 // The cursors of one run of a program.
@@ -41,8 +44,8 @@ class CursorSet {
   void declare_cursor(VariableIndex cursor) { cursors_.erase(cursor); }
   [[nodiscard]] Result<void> check_not_open(VariableIndex cursor) const;
   void open_cursor(VariableIndex cursor, std::unique_ptr<StoredRows> rows);
-  Result<FetchResult> move_cursor(VariableIndex cursor, FetchCursor::Direction direction,
-                                  std::int64_t count);
+  Result<FetchResult> move_cursor(SessionContext& context, VariableIndex cursor,
+                                  FetchCursor::Direction direction, std::int64_t count);
   Result<void> close_cursor(VariableIndex cursor);
 
   [[nodiscard]] std::uint64_t get_opening_count() const { return opening_count_; }

@@ -7,6 +7,7 @@
 
 #include "sql/binder/binder.h"
 #include "sql/parser/plpgsql_parser.h"
+#include "sql/plan_cache/statement_cache.h"
 #include "sql/planner/planner.h"
 #include "sql/plpgsql/cursors.h"
 #include "sql/plpgsql/reports.h"
@@ -254,19 +255,20 @@ class Interpreter {
     });
   }
 
-  Result<void> store_rows(const Query& query, bool needs_all_rows, StoredRows& output) {
-    output.columns = TRY(sql_.execute_query(query, [&](std::span<const Value> row) -> Result<bool> {
-                       if (!output.rows)
-                         output.rows = std::make_unique<RowStore>(output.memory, row.size());
-                       TRY(output.rows->append_row(row));
-                       return needs_all_rows;
-                     })).columns;
-    return {};
+  Result<NestedResult> store_rows(const Query& query, bool needs_all_rows, StoredRows& output) {
+    NestedResult result =
+        TRY(sql_.execute_query(query, [&](std::span<const Value> row) -> Result<bool> {
+          if (!output.rows) output.rows = std::make_unique<RowStore>(output.memory, row.size());
+          TRY(output.rows->append_row(row));
+          return needs_all_rows;
+        }));
+    output.columns = result.columns;
+    return result;
   }
 
-  Result<void> store_all_rows(const Query& query, StoredRows& output) {
-    TRY(store_rows(query, /*needs_all_rows=*/true, output));
-    if (output.columns) return {};
+  Result<NestedResult> store_all_rows(const Query& query, StoredRows& output) {
+    NestedResult result = TRY(store_rows(query, /*needs_all_rows=*/true, output));
+    if (output.columns) return result;
     return make_error(ErrorCode{pack_sqlstate("42P11")},
                       "the statement of FOR or OPEN returns no rows");
   }
@@ -322,7 +324,19 @@ class Interpreter {
       TRY(variables_.assign_row(opening.parameters, result.columns, arguments));
     }
     auto stored = std::make_unique<StoredRows>(context_.get_memory_limits(MemoryUse::kQuery));
-    TRY(store_all_rows(opening.query, *stored));
+    std::vector<LockedRow> locked_rows;
+    StatementFrame& frame = *context_.statement;
+    const absl::Cleanup stop_collecting = [&frame,
+                                           outer = std::exchange(frame.locked_rows, &locked_rows)] {
+      frame.locked_rows = outer;
+    };
+    const std::shared_ptr<CachedPlan> plan = TRY(store_all_rows(opening.query, *stored)).plan;
+    // PostgreSQL too computes all rows of a modifying statement at once.
+    if (!locked_rows.empty() && plan && !plan->plan->is_modifying) {
+      stored->locks =
+          TRY(CursorLocks::create(context_, {plan, plan->plan.get()}, std::move(locked_rows),
+                                  stored->get_row_count(), stored->memory));
+    }
     cursors_.open_cursor(opening.cursor, std::move(stored));
     return nullptr;
   }
@@ -337,7 +351,7 @@ class Interpreter {
       count = value.get_integer();
     }
     const CursorSet::FetchResult result =
-        TRY(cursors_.move_cursor(fetch.cursor, fetch.direction, count));
+        TRY(cursors_.move_cursor(context_, fetch.cursor, fetch.direction, count));
     if (!fetch.targets.empty())
       TRY(variables_.assign_row(fetch.targets, result.columns, result.row));
     return result.row_count;
@@ -371,7 +385,7 @@ class Interpreter {
 
   Result<PendingJump> execute_body(const ReturnQuery& statement) {
     StoredRows stored(context_.get_memory_limits(MemoryUse::kQuery));
-    const Result<void> outcome =
+    const Result<NestedResult> outcome =
         store_rows(statement.query, program_.signature.returns_set, stored);
     // As in PostgreSQL, the rows before an error stay in the result if a handler catches it.
     if (!outcome) {

@@ -114,7 +114,8 @@ Result<Value> NestedStatementExecutor::call_trigger(const TriggerCall& call) {
 Result<NestedResult> NestedStatementExecutor::execute_statement(const NestedStatement& statement,
                                                                 RowConsumer consume_row) {
   TRY(check_depth());
-  StatementFrame frame{.named_parameters = statement.names};
+  StatementFrame frame{.locked_rows = context_.statement->locked_rows,
+                       .named_parameters = statement.names};
   const auto pop_frame = push_frame(frame);
   ++depth_;
   const absl::Cleanup leave_level = [this] { --depth_; };

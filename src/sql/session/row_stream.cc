@@ -150,13 +150,16 @@ Result<void> RowStream::fill_buffer() {
   const std::vector<const TableSchema*> tables = list_scanned_tables(execution.get_plan());
   locking_write_count_ = context_->written_rows.get_write_count();
   std::vector<LockedRow> locked_rows;
-  context_->statement->locked_rows = &locked_rows;
-  const absl::Cleanup stop_collecting = [&] { context_->statement->locked_rows = nullptr; };
+  // Set for the query of a PL/pgSQL cursor.
+  std::vector<LockedRow>* const outer_rows =
+      std::exchange(context_->statement->locked_rows, &locked_rows);
+  const absl::Cleanup stop_collecting = [&] { context_->statement->locked_rows = outer_rows; };
   Result<bool> has_row;
   while ((has_row = advance_execution(execution)) == true) {
     TRY(add_row(*context_, execution->get_row()));
     for (std::size_t index = 0; index < locked_rows.size(); ++index) {
       LockedRow& row = locked_rows[index];
+      if (outer_rows != nullptr) outer_rows->push_back(row);
       const std::optional<std::string_view> value = TRY(read_stored_value(row));
       const std::size_t byte_count =
           sizeof(BufferedLock) + row.key.size() + value.value_or("").size();

@@ -305,6 +305,7 @@ Result<CommandTag> StatementExecutor::start_query(
   ReplayLog& replay_log = context_.transaction_state.replay_log;
   if (transactions_.may_use_rows(*cached_plan)) [[unlikely]] {
     TRY(transactions_.run_waiting_statement(cached_plan.get(), [&]() -> Result<void> {
+      if (std::vector<LockedRow>* rows = context_.statement->locked_rows) rows->clear();
       Result<void> result = portal.rows.open(context_, cached_plan, parameters, /*digest=*/nullptr);
       if (result) result = portal.rows.hold_remaining_rows();
       if (!result) portal.rows.close();

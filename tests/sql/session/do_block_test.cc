@@ -105,6 +105,53 @@ TEST_F(StaleDoBlockTest, HandledErrorDoesNotComeFromAStaleRow) {
   EXPECT_THAT(session_.select_rows("TABLE jobs"), has_responses("1", "2"));
 }
 
+TEST_F(DoBlockTest, LockingCursorRefusesARowThatHasChangedSinceOpen) {
+  session_.run_statements(
+      "CREATE TABLE jobs (id int PRIMARY KEY, total int);"
+      "INSERT INTO jobs SELECT id, 0 FROM generate_series(1, 3) id");
+  const auto run_loop = [&](std::string_view clauses, std::string_view body) {
+    return session_.execute_query(
+        fmt::format("DO $$ DECLARE c CURSOR FOR SELECT * FROM jobs ORDER BY id {}; "
+                    "BEGIN FOR job IN c LOOP {}; END LOOP; END $$",
+                    clauses, body));
+  };
+  constexpr std::string_view kUpdateCurrent = "UPDATE jobs SET total = total + 1 WHERE id = job.id";
+  for (const char* clauses : {"FOR UPDATE", "LIMIT 2 FOR UPDATE SKIP LOCKED"}) {
+    for (const char* body :
+         {"UPDATE jobs SET total = total WHERE id = job.id + 1", "DELETE FROM jobs WHERE id = 2",
+          "DELETE FROM jobs WHERE id = 2; INSERT INTO jobs VALUES (2, -1)"}) {
+      EXPECT_THAT(run_loop(clauses, body), has_responses("ERROR 0A000")) << clauses << body;
+    }
+    EXPECT_THAT(run_loop(clauses, kUpdateCurrent), has_responses("DO")) << clauses;
+  }
+  EXPECT_THAT(run_loop("OFFSET 1 FOR UPDATE", "DELETE FROM jobs WHERE id = 3"),
+              has_responses("ERROR 0A000"));
+  EXPECT_THAT(run_loop("", "UPDATE jobs SET total = total"), has_responses("DO"));
+  EXPECT_THAT(session_.select_rows("TABLE jobs ORDER BY id"), has_responses("1|2", "2|2", "3|1"));
+}
+
+TEST_F(DoBlockTest, ValueThatMayHaveLostItsDomainSelectsNoOverload) {
+  session_.run_statements(R"(
+      CREATE DOMAIN weight AS int;
+      CREATE TABLE parcels AS SELECT 1::weight AS mass;
+      CREATE FUNCTION describe(weight) RETURNS text LANGUAGE sql AS $$ SELECT 'weight' $$;
+      CREATE FUNCTION describe(int) RETURNS text LANGUAGE sql AS $$ SELECT 'int' $$;
+      CREATE FUNCTION copy_value(anyelement) RETURNS anyelement LANGUAGE sql AS 'SELECT $1';
+      CREATE FUNCTION forward(anyelement) RETURNS text LANGUAGE plpgsql
+        AS 'BEGIN RETURN describe($1); END')");
+  for (const char* call :
+       {"describe((ARRAY[mass])[1])", "describe((ARRAY[1::weight])[1])",
+        "describe(unnest(ARRAY[mass]))", "describe(lag(mass) OVER ())",
+        "describe(copy_value(mass))", "describe(copy_value(1::weight))", "forward(mass)"}) {
+    EXPECT_THAT(session_.execute_query(fmt::format("SELECT {} FROM parcels", call)),
+                testing::Contains("ERROR 42725"))
+        << call;
+  }
+  EXPECT_THAT(session_.select_rows("SELECT describe(mass), describe(copy_value(mass)::weight), "
+                                   "describe(1) FROM parcels"),
+              has_responses("weight|weight|int"));
+}
+
 // libpg_query replaces the catalog with stubs, so an unexpected token can reach an untested path.
 TEST_F(DoBlockTest, MutatedProgramsFailWithoutAnInternalError) {
   const std::vector<std::vector<std::string>> programs = {

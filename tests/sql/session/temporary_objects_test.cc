@@ -111,17 +111,33 @@ TEST_F(TemporaryObjectsTest, StoredCatalogAndRestoreScriptOmitThem) {
               has_responses());
 }
 
-TEST_F(TemporaryObjectsTest, ObjectDisappearsWithItsDependency) {
+TEST_F(TemporaryObjectsTest, DroppedDependencyFailsQueriesUntilDiscardAll) {
+  for (const char* change : {"DROP DOMAIN amount", "ALTER TABLE accounts DROP total"}) {
+    session_.run_statements(
+        "DROP DOMAIN IF EXISTS amount; CREATE DOMAIN amount AS int;"
+        "CREATE TEMP TABLE amounts (value amount); CREATE TEMP VIEW totals AS TABLE accounts");
+    peer_.run_statements("ALTER TABLE accounts ADD IF NOT EXISTS note text");
+    EXPECT_THAT(session_.select_rows("SELECT id, total FROM totals"), has_responses("1|0"));
+    peer_.run_statements(change);
+    EXPECT_THAT(session_.execute_query("TABLE amounts"), has_responses("ERROR 55000")) << change;
+    session_.run_statements("DISCARD ALL");
+    EXPECT_THAT(session_.execute_query("TABLE amounts"), has_responses("ERROR 42P01")) << change;
+  }
+}
+
+TEST_F(TemporaryObjectsTest, RenamedDependencyKeepsTheRowsAndExposesNoPermanentTable) {
   session_.run_statements(
-      "CREATE DOMAIN amount AS int; CREATE TEMP TABLE amounts (id serial, value amount);"
-      "CREATE VIEW values_view AS TABLE amounts; CREATE TEMP VIEW totals AS TABLE accounts");
-  peer_.run_statements("DROP DOMAIN amount; ALTER TABLE accounts ADD note text");
-  EXPECT_THAT(session_.select_rows("SELECT relname FROM pg_class WHERE relpersistence = 't' AND "
-                                   "relname !~ 'notes'"),
-              has_responses("totals"));
-  EXPECT_THAT(session_.select_rows("TABLE totals"), has_responses("1|0"));
-  peer_.run_statements("ALTER TABLE accounts DROP total");
-  EXPECT_THAT(session_.execute_query("TABLE totals"), has_responses("ERROR 42P01"));
+      "CREATE FUNCTION get_total() RETURNS int LANGUAGE sql AS 'SELECT 7';"
+      "CREATE TEMP TABLE accounts (total int DEFAULT get_total());"
+      "INSERT INTO accounts DEFAULT VALUES");
+  session_.run_statements("BEGIN ISOLATION LEVEL READ COMMITTED");
+  peer_.run_statements("ALTER FUNCTION get_total RENAME TO get_amount");
+  EXPECT_THAT(session_.execute_query("DELETE FROM accounts"), has_responses("ERROR 55000"));
+  session_.run_statements("ROLLBACK");
+  EXPECT_THAT(session_.execute_query("DELETE FROM accounts"), has_responses("ERROR 55000"));
+  EXPECT_THAT(peer_.select_rows("TABLE accounts"), has_responses("1|0"));
+  peer_.run_statements("ALTER FUNCTION get_amount RENAME TO get_total");
+  EXPECT_THAT(session_.select_rows("TABLE accounts"), has_responses("7"));
 }
 
 TEST_F(TemporaryObjectsTest, NewOverloadCapturesNoCallOfAView) {
@@ -130,7 +146,7 @@ TEST_F(TemporaryObjectsTest, NewOverloadCapturesNoCallOfAView) {
       "CREATE TEMP VIEW described AS SELECT describe(1)");
   peer_.run_statements(
       "CREATE FUNCTION describe(int4) RETURNS text LANGUAGE sql AS $$ SELECT 'int4' $$");
-  EXPECT_THAT(session_.execute_query("TABLE described"), has_responses("ERROR 42P01"));
+  EXPECT_THAT(session_.execute_query("TABLE described"), has_responses("ERROR 55000"));
 }
 
 TEST_F(TemporaryObjectsTest, TriggerNeedsThePrivilegeOnItsFunction) {
