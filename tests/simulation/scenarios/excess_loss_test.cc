@@ -258,6 +258,22 @@ TEST_F(ExcessLossTest, NewEpochDoesNotHideTheLossFromALateWitness) {
   expect_refusal();
 }
 
+// Most rounds of a busy node carry no histories, so the replicas cannot detect the conflict (E4).
+TEST_F(ExcessLossTest, NewEpochDoesNotHideTheLossFromARoundWithoutHistories) {
+  roll_back_behind_paused_writer(10);
+  add_rule<SyncRequest>({kWriterC}, kAnyNode, [&](const Envelope& envelope) {
+    SyncRequest request = *envelope.get_if<SyncRequest>();
+    if (request.received.empty()) return true;
+    request.received.clear();
+    get_cluster().get_network().inject(
+        envelope.sender, envelope.destination,
+        encode(Packet{get_cluster().get_placement().get_id(), request}));
+    return false;
+  });
+  resume_paused_writer();
+  expect_halt();
+}
+
 TEST_F(ExcessLossTest, WitnessRejectsTheEntriesOfALongerHistory) {
   roll_back_behind_paused_writer(5);
   // The logs are not truncated, so the witness reads the entry after its last one.

@@ -9,8 +9,11 @@ class PlainReadTest : public KeyValueScenario {
  protected:
   enum class RivalTime : std::uint8_t { kBeforeQuery, kAfterQuery };
 
-  // On writer A, writes one tree and then runs query. Writer B commits rival meanwhile.
-  Outcome run_with_rival(StatementKind kind, const Body& query, RivalTime time, const Body& rival) {
+  // On writer A, writes one tree and then runs query. Writer B commits rival meanwhile, and
+  // after_rival runs before writer A resumes.
+  Outcome run_with_rival(
+      StatementKind kind, const Body& query, RivalTime time, const Body& rival,
+      absl::FunctionRef<void()> after_rival = [] {}) {
     bool is_paused = false;
     const auto pause_at = [&](RivalTime current_time) {
       is_paused = current_time == time;
@@ -34,8 +37,41 @@ class PlainReadTest : public KeyValueScenario {
     wait_until([&] { return is_paused; });
     commit(kWriterB, plan_one_shot(rival));
     run_for(delay_after_rival_);
+    after_rival();
     is_paused = false;
     return wait_for_outcome(transaction);
+  }
+
+  // After the query of writer A and the commit of rival, writer C updates the row that writer A has
+  // written. Writer A commits, and writer C rolls back. Returns the result of that rollback.
+  Result<void> roll_back_concurrent_update(const Body& rival) {
+    bool has_written = false;
+    bool may_roll_back = false;
+    std::optional<Result<void>> result;
+    WriterProcess& writer = *get_cluster().find_writer(kWriterC);
+    const auto update_and_roll_back = [&]() -> Result<void> {
+      const auto runner = writer.engine.create_runner();
+      const auto transaction =
+          TRY(runner->begin({.is_read_committed = true, .requires_current_data = true}));
+      TRY(transaction->begin_statement(StatementKind::kWrite));
+      transaction->record_row_lock(get_tree(0), "written", RowLockKind::kUpdate);
+      TRY(transaction->put(get_tree(0), "written", "rolled back"));
+      has_written = true;
+      while (!may_roll_back) {
+        sleep_fiber(100us);
+      }
+      return runner->publish_rollback(*transaction, /*is_ending=*/true);
+    };
+    const auto start_update = [&] {
+      writer.clients.spawn([&] { result = update_and_roll_back(); });
+      wait_until([&] { return has_written; });
+    };
+    EXPECT_EQ(run_with_rival(StatementKind::kRead, read_total, RivalTime::kAfterQuery, rival,
+                             start_update),
+              Outcome::kCommitted);
+    may_roll_back = true;
+    wait_until([&] { return result.has_value(); });
+    return std::move(result).value_or(Result<void>());
   }
 
   static Result<void> read_total(Transaction& transaction) {
@@ -69,6 +105,17 @@ TEST_F(PlainReadTest, SharedLockOfTheWrittenTreeFailsTheTransaction) {
   };
   EXPECT_EQ(run_with_rival(StatementKind::kRead, read_total, RivalTime::kAfterQuery, rival),
             Outcome::kFailed);
+}
+
+TEST_F(PlainReadTest, FirstRollbackFailsAfterACommitWithAnOutdatedRead) {
+  const Result<void> result = roll_back_concurrent_update(write_total);
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error()->code, ErrorCode::kSerializationFailure);
+}
+
+TEST_F(PlainReadTest, FirstRollbackSucceedsAfterACommitWithACurrentRead) {
+  EXPECT_TRUE(roll_back_concurrent_update(
+      [](Transaction& transaction) { return transaction.put(get_tree(2), "unread", ""); }));
 }
 
 TEST_F(PlainReadTest, NewSnapshotSupersedesAnIncludedPendingCommit) {
