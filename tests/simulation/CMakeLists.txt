@@ -2,7 +2,7 @@ file(GLOB_RECURSE library_sources CONFIGURE_DEPENDS *.cc)
 set(test_sources ${library_sources})
 list(FILTER test_sources INCLUDE REGEX "(scenario|_test)\\.cc$")
 file(GLOB cluster_sources CONFIGURE_DEPENDS cluster/*.cc runtime/*.cc)
-# Only the simulator links the SQL layer, so that the scripted tests build quickly.
+# The random SQL workloads, which only the simulator runs.
 file(GLOB sql_sources CONFIGURE_DEPENDS sql/*.cc)
 list(FILTER sql_sources EXCLUDE REGEX "/sql_history[a-z_]*\\.cc$")
 file(GLOB bench_sources CONFIGURE_DEPENDS bench/*.cc)
@@ -43,7 +43,8 @@ set_tests_properties(SimulatedBench.RunsAMix PROPERTIES LABELS simulation)
 add_executable(simulation_test ${test_sources})
 add_dependencies(simulation_test quorate_simulator)
 target_compile_definitions(simulation_test PRIVATE SIMULATOR_PATH="$<TARGET_FILE:quorate_simulator>")
-target_link_libraries(simulation_test PRIVATE quorate_simulation GTest::gmock_main)
+target_link_libraries(simulation_test PRIVATE quorate_simulation quorate_sql_test_support
+                      GTest::gmock_main)
 gtest_discover_tests(simulation_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS simulation)
 
 add_test(NAME Mutations.MatchTheSource
