@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "sql/catalog/partitions.h"
+#include "sql/catalog/relation_uses.h"
 #include "sql/context/auxiliary_commit.h"
 #include "sql/ddl/table_lock.h"
 #include "sql/plan/privileges.h"
@@ -79,6 +80,13 @@ Result<void> read_all_rows(SessionContext& context, const TableSchema& table, Re
   return {};
 }
 
+// Returns whether validate_relation_reads may read the guard tree of table at the commit.
+bool depends_on_guard_tree(const SessionContext& context, const TableSchema& table) {
+  return std::ranges::count(context.used_trees.get_relation_ids(), table.id) > 0 &&
+         (context.transaction_state.execution.has_used_savepoint ||
+          !context.used_trees.has_written(table));
+}
+
 }  // namespace
 
 Result<void> lock_tables(const ast::LockTables& statement, SessionContext& context,
@@ -143,10 +151,10 @@ Result<void> fence_locked_tables(SessionContext& context) {
 Result<void> exclude_open_writes(SessionContext& context) {
   const auto& locked_tables = context.transaction_state.execution.is_shared_by_locked_table;
   if (locked_tables.empty()) return {};
+  const bool has_writes = context.transaction->get_write_count() > 0;
   // Such holders lock no leaves, which would make them fail each other.
   const bool is_shared_reader =
-      context.transaction->get_write_count() == 0 &&
-      std::ranges::all_of(std::views::values(locked_tables), std::identity());
+      !has_writes && std::ranges::all_of(std::views::values(locked_tables), std::identity());
   if (is_shared_reader) TRY(fence_locked_tables(context));
   for (const ObjectId id : std::views::keys(locked_tables)) {
     const TableSchema* const table = context.catalog->find_object<TableSchema>(id);
@@ -159,6 +167,10 @@ Result<void> exclude_open_writes(SessionContext& context) {
     if (!is_shared_reader && context.used_trees.has_written(*table))
       TRY(context.transaction->contains(kTableLockFenceTree, "", ReadMode::kValidated));
     context.transaction->mark_schema_change(table->get_clustered_index().tree);
+    // A transaction that has read the table and changed no row of it depends only on the guard tree
+    // (W15). The mark would exempt a holder of that kind from a concurrent schema change (C1).
+    if (has_writes && !depends_on_guard_tree(context, *table))
+      context.transaction->mark_schema_change(get_table_guard_tree(id));
   }
   return {};
 }

@@ -311,6 +311,23 @@ TEST_F(SessionLocksTest, WeakTableLocksExcludeTheModesThatConflictInPostgres) {
   EXPECT_EQ(try_lock("ACCESS EXCLUSIVE"), "SELECT 1");
 }
 
+TEST_F(SessionLocksTest, TableLockPreventsWriteSkewWithAStatementThatChangesNoRow) {
+  session_.run_statements("CREATE TABLE first_counts (n int); CREATE TABLE second_counts (n int)");
+  for (const bool is_holder_first : {true, false}) {
+    for (const char* statement : {"DELETE FROM jobs WHERE id = 9", "SELECT id FROM jobs"}) {
+      session_.run_statements("BEGIN ISOLATION LEVEL READ COMMITTED; LOCK jobs");
+      session_.run_statements("INSERT INTO first_counts SELECT count(*) FROM second_counts");
+      peer_.run_statements("BEGIN ISOLATION LEVEL READ COMMITTED");
+      peer_.run_statements(statement);
+      peer_.run_statements("INSERT INTO second_counts SELECT count(*) FROM first_counts");
+      (is_holder_first ? session_ : peer_).run_statements("COMMIT");
+      EXPECT_THAT((is_holder_first ? peer_ : session_).execute_query("COMMIT"),
+                  has_responses("ERROR 40001"))
+          << statement << ", is_holder_first = " << is_holder_first;
+    }
+  }
+}
+
 TEST_F(SessionLocksTest, WeakTableLockKeepsTheStatementsOfAReadOnlyTransactionConsistent) {
   const std::string reader =
       "BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY; LOCK jobs IN ACCESS SHARE MODE";
