@@ -71,6 +71,8 @@ related bug. The confirmed open bugs are the [known issues](../docs/known-issues
 - A backup's pages pass through one machine. The refusal of an S3 server that ignores conditional writes has no test.
 - Beside commits, a repair writes 2 to 5 bytes per byte. Keeping the redo of uncopied ranges under another key prefix could end that ([trials](decisions/repair-speed.md#write-amplification-beside-commits)).
 - `PageTransfer` does not look at free space, which may be why a page copy filled a disk.
+- A batch of `large-application` is a frame to nearly every storage node. [The large run](decisions/large-run.md) lists three designs.
+- `bench check` has not run to its end on a restored large database. It read at least 1.7 times the pages, for an unconfirmed reason.
 - With 240 storage nodes, a writer sends 7,200 frames a second when idle and 43,000 under load. Some bookings then took 18 s, for an unknown reason.
 - The busiest writer sends 21 KB per commit of `large-application`, also on cached data.
 - An index build uses one writer, merges on one thread, and reads its table twice. Loads of random keys run at half of PostgreSQL's speed.
@@ -99,6 +101,9 @@ related bug. The confirmed open bugs are the [known issues](../docs/known-issues
 - About 1% of the seeds of `quorate_simulator --waits` fail with a needless `40001`. A trial passed 1,000 seeds by giving spills and the
   records of aborted transaction ids the mark of Q4, together with snapshot moves across unrelated schema changes. It was not finished or reviewed.
 - No seed reaches the spare sequence ranges, because their thresholds are not drawn.
+- No scripted test or seed detects these mutations: R6 "does not check the page store at a start", E2 "skips to another history" and
+  "applies the entries of another history", and T2 "skips without raising the floor". Another check may mask each.
+- `ProtectedReadTest.FindsTheWriteOfASessionThatHasPassedATableLock` also passes without `declare_table_lock`.
 - No test notices if `SyncPoints::request_point` shares the sync point of an earlier round.
 - The promise check lacks notifications and the change feed.
 - `--cache-lag-ms` delays reads by only about 5 ms, because a writer then follows the log replicas. Tests with it are weaker than they seem.

@@ -675,12 +675,14 @@ void RowTransaction::roll_back_to(SavepointId savepoint) {
       return entry.second.earlier_key_count >= target.isolated_key_count;
     });
   }
+  // An unrepeatable statement acquires its turns last, so its reads can precede a holder's commit.
+  const bool lacks_turns = waiting_.is_in_statement && !waiting_.is_in_repeatable_statement;
   for (KeyRead& read : reads_.get_reads_from(target.first_read_number)) {
     if (read.mode == ReadMode::kExclusive) read.mode = ReadMode::kSnapshot;
     read.on_leaf_conflict = kIgnore;
     read.is_written = false;
     // The turns of these rows end too.
-    if (moves_for_each_statement() && !waiting_.has_table_lock &&
+    if (moves_for_each_statement() && !waiting_.has_table_lock && !lacks_turns &&
         (read.kind == KeyRead::Kind::kRange || !read.range.begin.empty()) &&
         (read.mode >= ReadMode::kSnapshot || read.is_validated_search)) {
       read.protect();
