@@ -89,7 +89,7 @@ Two or three runs each. A row is compared with the bold row above it.
 
 ## Before and after
 
-Commits `d466ef7` and `cf5ae64` alternated for three rounds, with the [method of the benchmarks](../../docs/benchmarks.md#the-present-code) and
+Commits `d466ef7` and `cf5ae64` alternated for three rounds, with the [method of the benchmarks](baseline.md#commit-8a930e8b) and
 each commit's own load generator. **They differ in much more than pacing,** so no gain here is that of pacing alone. Cells are ranges over the
 three runs, and every invariant check passed.
 

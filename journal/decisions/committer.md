@@ -1,7 +1,7 @@
 # A committer without the writer's lock
 
 Status: adopted in part. A transaction without a conflict no longer waits for the lock. **The targets of 40,000 application
-commits/s at 25 ms and 250 µs of CPU time are missed.** In [three alternating rounds](../../docs/benchmarks.md#the-present-code), `8a930e8b`
+commits/s at 25 ms and 250 µs of CPU time are missed.** In [three alternating rounds](baseline.md#commit-8a930e8b), `8a930e8b`
 held 20,000/s at a p99 of 22 to 26 ms, where release 0.3.0 fell behind. Its closed loop had 37,400 to 39,800/s at 522 to 575 µs, against
 32,400 to 33,100/s at 489 to 500 µs. Freight had the same rate within the release's range, for 12% more CPU time. The two commits differ in much more than this change.
 
