@@ -91,7 +91,7 @@ TEST_P(UpgradeTest, RestoresBackup) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Releases, UpgradeTest,
-                         testing::Values("0.1.0", "9e4685c", "af8ddc8", "ef5b437"));
+                         testing::Values("0.1.0", "9e4685c", "af8ddc8", "ef5b437", "ac15da91"));
 
 class ReleasedRepositoryTest : public UpgradeTest {
  protected:
@@ -141,7 +141,7 @@ TEST_P(ReleasedRepositoryTest, AcceptsABackupOfTheUpgradedCluster) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Releases, ReleasedRepositoryTest,
-                         testing::Values("9e4685c", "af8ddc8", "ef5b437"));
+                         testing::Values("9e4685c", "af8ddc8", "ef5b437", "ac15da91"));
 
 using RepositoryWithoutEpochIdsTest = ReleasedRepositoryTest;
 
