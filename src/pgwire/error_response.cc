@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/raised_error.h"
 #include "sql/catalog/object_names.h"
 #include "sql/context/changed_result_type.h"
 
@@ -28,7 +29,7 @@ void add_report(MessageWriter& writer, Severity severity, const ErrorFields& rep
   writer.add_message(type, [&](std::string& output) {
     append_field('S', severity_name, output);
     append_field('V', severity_name, output);
-    append_field('C', get_sqlstate(report.code), output);
+    append_field('C', get_sqlstate(get_reported_code(report.code)), output);
     append_field('M', report.message, output);
     append_field('D', report.detail, output);
     append_field('H', report.hint, output);

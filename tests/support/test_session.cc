@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/raised_error.h"
 #include "types/wire_format.h"
 
 namespace quorate {
@@ -113,6 +114,7 @@ Transcript TestSession::take_transcript(const Result<void>& result) {
   CHECK(!withheld_from_);
   if (!result) {
     last_error = *result.error().operator->();
+    last_error.code = get_reported_code(last_error.code);
     transcript_.push_back("ERROR " + get_sqlstate(last_error.code));
   }
   return std::exchange(transcript_, {});

@@ -177,7 +177,8 @@ class Interpreter {
     });
     if (handler == block.handlers.end()) return Failure(std::move(*error));
     has_located_error_ = false;
-    TRY(variables_.define_variable(block.code_variable, make_text(get_sqlstate(fields.code))));
+    TRY(variables_.define_variable(block.code_variable,
+                                   make_text(get_report_field(fields, ReportField::kCode))));
     TRY(variables_.define_variable(block.message_variable, make_text(fields.message)));
     const absl::Cleanup restore_error = [this, outer = std::exchange(handled_error_, &fields)] {
       handled_error_ = outer;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/raised_error.h"
 #include "sql/parser/plpgsql_parser.h"
 
 namespace quorate::plpgsql {
@@ -78,17 +79,21 @@ Result<ErrorFields> build_report(const Raise& raise, SqlRunner& sql) {
   if (!fields.contains(ReportField::kMessage)) {
     report.message = condition_name.empty() ? get_sqlstate(report.code) : condition_name;
   }
+  if (raise.level == Raise::Level::kException) report.code = mark_as_raised(report.code);
   return report;
 }
 
 std::string get_report_field(ErrorFields report, ReportField field) {
-  return field == ReportField::kCode ? get_sqlstate(report.code) : select_text_field(report, field);
+  return field == ReportField::kCode ? get_sqlstate(get_reported_code(report.code))
+                                     : select_text_field(report, field);
 }
 
 bool handles_error(const Handler& handler, ErrorCode code) {
+  code = get_reported_code(code);
   const std::string class_code = get_sqlstate(code).substr(0, 2) + "000";
   return std::ranges::any_of(handler.conditions, [&](ErrorCode condition) {
-    if (condition == ErrorCode::kSuccessfulCompletion) return code != kAssertFailure;
+    if (condition == ErrorCode::kSuccessfulCompletion)
+      return code != kAssertFailure && code != ErrorCode::kQueryCanceled;
     return condition == code || get_sqlstate(condition) == class_code;
   });
 }

@@ -1,6 +1,7 @@
 #include "sql/session/session.h"
 
 #include "base/prefetch.h"
+#include "base/raised_error.h"
 #include "sql/context/notification_listener.h"
 #include "sql/replication/slot_session.h"
 #include "sql/session/database.h"
@@ -24,7 +25,7 @@ Result<void> execute_interruptibly(SessionState& state, absl::FunctionRef<Result
     const bool has_lost = result.error()->code == ErrorCode::kSerializationFailure;
     if (Result<void> rollback = state.transactions.fail(has_lost); !rollback)
       result = std::move(rollback);
-    state.context.shared.metrics.record_error(result.error()->code);
+    state.context.shared.metrics.record_error(get_reported_code(result.error()->code));
   }
   state.activity.record_idle();
   return result;

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "base/raised_error.h"
 #include "sql/catalog/object_names.h"
 #include "sql/plan/privileges.h"
 #include "types/utf8.h"
@@ -33,6 +34,7 @@ std::string describe_failing_row(StatementContext& context, const TableSchema& t
 }
 
 bool is_row_error(const Error& error) {
+  if (is_raised(error->code)) return true;
   // Cardinality violations, data exceptions and integrity constraint violations.
   const std::string error_class = get_sqlstate(error->code).substr(0, 2);
   return error_class == "21" || error_class == "22" || error_class == "23";

@@ -1,5 +1,6 @@
 #include "tests/sql/support/local_database.h"
 
+#include "base/raised_error.h"
 #include "types/wire_format.h"
 
 namespace quorate {
@@ -86,7 +87,7 @@ PostgresResult LocalDatabase::run_request(absl::FunctionRef<Result<void>()> requ
   PostgresResult result = std::exchange(sink_->current, {});
   std::optional<PostgresResult> completed = std::exchange(sink_->completed, {});
   if (!outcome) {
-    return {.sqlstate = get_sqlstate(outcome.error()->code),
+    return {.sqlstate = get_sqlstate(get_reported_code(outcome.error()->code)),
             .error_message = outcome.error()->message};
   }
   return completed ? std::move(*completed) : std::move(result);
