@@ -14,7 +14,8 @@ Result<void> TriggerQueue::add_call(const TriggerCall& call) {
   TRY(rows_.append_row(std::array<Value, kColumnCount>{
       Value::from_integer(call.table->id),
       Value::from_integer(call.trigger - call.table->triggers.data()),
-      Value::from_integer(static_cast<std::int64_t>(call.event)), call.old_row, call.new_row}));
+      Value::from_integer(static_cast<std::int64_t>(call.event)), call.old_row, call.new_row,
+      call.role_id ? Value::from_integer(*call.role_id) : Value()}));
   auto& ranges = position_.ranges;
   if (ranges.empty() || ranges.back().second != index) ranges.emplace_back(index, index);
   ++ranges.back().second;
@@ -42,13 +43,16 @@ Result<void> TriggerQueue::take_calls(const Catalog& catalog,
             row[kTableId].get_integer());
       const auto event = static_cast<TriggerEvent>(row[kEvent].get_integer());
       const auto transition = transition_rows_.find({table->id, event});
-      TRY(visit({.table = table,
-                 .trigger = &table->triggers.at(row[kTriggerIndex].get_integer()),
-                 .event = event,
-                 .old_row = row[kOldRow],
-                 .new_row = row[kNewRow],
-                 .transition_rows =
-                     transition == transition_rows_.end() ? nullptr : &transition->second}));
+      std::optional<ObjectId> role_id;
+      if (!row[kRoleId].is_null()) role_id = static_cast<ObjectId>(row[kRoleId].get_integer());
+      TRY(visit(
+          {.table = table,
+           .trigger = &table->triggers.at(row[kTriggerIndex].get_integer()),
+           .event = event,
+           .old_row = row[kOldRow],
+           .new_row = row[kNewRow],
+           .transition_rows = transition == transition_rows_.end() ? nullptr : &transition->second,
+           .role_id = role_id}));
     }
   }
   return {};

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <span>
 #include <vector>
@@ -25,6 +26,8 @@ struct TriggerCall {
   Value new_row;
   // The old_row and new_row of each such change of the statement. Null if none was recorded.
   RowStore* transition_rows = nullptr;
+  // Of a deferred call: the role that has caused it, unless that was a superuser.
+  std::optional<ObjectId> role_id;
 };
 
 // The AFTER triggers that wait for the end of a statement or transaction. Beyond work_mem, they are
@@ -65,7 +68,15 @@ class TriggerQueue {
   std::vector<Change> changes;
 
  private:
-  enum Column : std::uint8_t { kTableId, kTriggerIndex, kEvent, kOldRow, kNewRow, kColumnCount };
+  enum Column : std::uint8_t {
+    kTableId,
+    kTriggerIndex,
+    kEvent,
+    kOldRow,
+    kNewRow,
+    kRoleId,
+    kColumnCount
+  };
 
   MemoryLimits limits_;
   MemoryAccount memory_{limits_};

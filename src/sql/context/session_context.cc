@@ -135,9 +135,10 @@ SearchPath SessionContext::get_explicit_search_path() const {
 }
 
 Result<RoleSwitch::Role> SessionContext::resolve_role(std::string_view name) const {
-  if (definer_depth > 0) {
+  if (has_fixed_role) {
     return make_error(ErrorCode::kInsufficientPrivilege,
-                      "cannot set the role inside a SECURITY DEFINER routine");
+                      "cannot set the role inside a SECURITY DEFINER routine, or in code that "
+                      "runs as another role than the session's");
   }
   ObjectId id = name == kNoRole ? session_role_id : kSuperuserId;
   if (name != kNoRole && name != superuser_name) {

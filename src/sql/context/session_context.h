@@ -203,6 +203,10 @@ class SessionContext final : public StatementContext, private RoleSwitch {
   const ObjectId session_role_id;
   // The number of running SECURITY DEFINER routines.
   int definer_depth = 0;
+  // See RoleScope.
+  bool has_fixed_role = false;
+  // While a routine with SET clauses runs: the settings before the outermost one.
+  const Settings::Snapshot* client_settings = nullptr;
   // The number of running triggers.
   int trigger_depth = 0;
 

@@ -9,6 +9,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <utility>
 
 #include "sql/catalog/catalog.h"
 #include "sql/catalog/temporary_trees.h"
@@ -39,6 +40,11 @@ class TemporaryObjects {
   // No rollback restores the counter of a sequence, but reset_execution does.
   SequenceCounter& get_counter(const SequenceParameters& parameters);
 
+  // By SequenceSchema::counter_key.
+  using Counters = std::map<std::string, SequenceCounter>;
+  [[nodiscard]] const Counters& get_used_counters() const { return used_counters_; }
+  void restore_used_counters(Counters counters) { used_counters_ = std::move(counters); }
+
   // Returns to the start of the transaction, for its re-execution or replay.
   void reset_execution();
   // Keeps the objects of catalog from now on.
@@ -56,9 +62,9 @@ class TemporaryObjects {
   std::shared_ptr<const Catalog> extended_catalog_;
   Transaction* target_ = nullptr;
   std::unique_ptr<Transaction> wrapper_;
-  // By SequenceSchema::counter_key. The second has those that the transaction has used.
-  std::map<std::string, SequenceCounter> counters_;
-  std::map<std::string, SequenceCounter> used_counters_;
+  // The second has those that the transaction has used.
+  Counters counters_;
+  Counters used_counters_;
 };
 
 }  // namespace quorate

@@ -2,7 +2,9 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "sql/context/role_scope.h"
 #include "sql/foreign_key/referential_actions.h"
+#include "sql/plan/privileges.h"
 #include "sql/table/statement_snapshot.h"
 #include "sql/table/table_triggers.h"
 
@@ -35,15 +37,21 @@ Result<void> queue_statement_triggers(SessionContext& context) {
 Result<void> fire_triggers(SessionContext& context, TriggerQueue& queue, bool may_defer) {
   // A trigger can replace the catalog.
   const std::shared_ptr<const Catalog> catalog = context.get_catalog();
+  const bool is_new = &queue != context.transaction_state.execution.deferred_triggers.get();
   return queue.take_calls(*catalog, [&](const TriggerCall& call) -> Result<void> {
     if (!may_defer || !context.transaction_state.constraint_modes.is_deferred(*call.trigger)) {
+      std::optional<RoleScope> role;
+      if (call.role_id && call.role_id != context.role_id) role.emplace(context, *call.role_id);
       TRY(context.call_trigger(call));
       return {};
     }
     std::unique_ptr<TriggerQueue>& deferred = context.transaction_state.execution.deferred_triggers;
     if (!deferred)
       deferred = std::make_unique<TriggerQueue>(context.get_memory_limits(MemoryUse::kQuery));
-    return deferred->add_call(call);
+    if (!is_new || is_superuser(*catalog, context.role_id)) return deferred->add_call(call);
+    TriggerCall call_with_role = call;
+    call_with_role.role_id = context.role_id;
+    return deferred->add_call(call_with_role);
   });
 }
 

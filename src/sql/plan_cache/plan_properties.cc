@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "sql/catalog/system_objects.h"
 #include "sql/plan/partition_tree.h"
@@ -90,7 +91,9 @@ void add_setting_reads(const plan::Expression& expression, SettingReads& reads) 
   }
   const auto* call = expression.get_if<plan::SystemCall>();
   if (call == nullptr || call->function->is_volatile) return;
-  if (!is_current_setting(*call->function)) {
+  if (call->function->routine) {
+    reads.has_computed_name = true;
+  } else if (!is_current_setting(*call->function)) {
     if (!expression.operands.empty() || call->function->name == "current_schema") {
       reads.names.insert("search_path");
     }
@@ -118,6 +121,10 @@ bool calls_volatile_system_function(const Plan& plan) {
 
 bool calls_current_setting(const Plan& plan) {
   return calls_system_function(plan, is_current_setting);
+}
+
+bool depends_on_role(const Plan& plan) {
+  return scans_virtual_table(plan) || calls_system_function(plan, std::not_fn(is_current_setting));
 }
 
 SettingReads list_setting_reads(const Plan& plan) {

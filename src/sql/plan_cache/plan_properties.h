@@ -13,6 +13,9 @@ namespace quorate {
 
 [[nodiscard]] bool calls_current_setting(const Plan& plan);
 
+// Returns whether the rows or effects of plan can depend on the role that computes them.
+[[nodiscard]] bool depends_on_role(const Plan& plan);
+
 // The settings on which the values of expressions can depend.
 struct SettingReads {
   std::set<std::string> names;

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "sql/context/role_scope.h"
 #include "sql/plan/privileges.h"
 #include "sql/plpgsql/interpreter.h"
 #include "sql/plpgsql/routine_cache.h"
 #include "sql/system/table_builder.h"
+#include "sql/table/code_owner.h"
 #include "types/record.h"
 #include "types/wire_format.h"
 
@@ -17,25 +19,28 @@ class RoutineScope {
  public:
   RoutineScope(SessionContext& context, const RoutineSchema& routine)
       : context_(context), routine_(routine) {
-    if (!routine.is_security_definer) return;
-    // The superuser owns every routine.
-    user_name_ = context.superuser_name;
-    ++context.definer_depth;
-    swap_role();
+    if (routine.is_security_definer) {
+      // The superuser owns every such routine.
+      role_.emplace(context, kSuperuserId);
+      ++context.definer_depth;
+    } else if (context.role_id != context.session_role_id &&
+               find_owner_id(*context.catalog, routine.id)) {
+      role_.emplace(context, context.role_id);
+    }
   }
   RoutineScope(const RoutineScope&) = delete;
   RoutineScope& operator=(const RoutineScope&) = delete;
   ~RoutineScope() {
+    if (context_.client_settings == &old_settings_) context_.client_settings = nullptr;
     if (!routine_.settings.empty()) restore_settings();
-    if (!routine_.is_security_definer) return;
-    --context_.definer_depth;
-    swap_role();
+    if (routine_.is_security_definer) --context_.definer_depth;
   }
 
   Result<void> apply_settings() {
     if (routine_.settings.empty()) return {};
     Settings& settings = context_.settings;
     old_settings_ = settings.get_snapshot();
+    if (context_.client_settings == nullptr) context_.client_settings = &old_settings_;
     for (const auto& [name, value] : routine_.settings) {
       std::string old_value = settings.get_setting(name).value_or(SettingValue()).value;
       TRY(settings.set_value(name, value, /*is_local=*/true, /*has_snapshot=*/true));
@@ -46,12 +51,6 @@ class RoutineScope {
   }
 
  private:
-  void swap_role() {
-    std::swap(context_.role_id, role_id_);
-    std::swap(context_.user_name, user_name_);
-    context_.settings.set_superuser(is_superuser(*context_.catalog, context_.role_id));
-  }
-
   // The body can have changed other settings, which keep their values.
   void restore_settings() {
     Settings& settings = context_.settings;
@@ -60,14 +59,30 @@ class RoutineScope {
       return;
     }
     for (const auto& [name, value] : old_values_) {
-      static_cast<void>(settings.set_value(name, value, /*is_local=*/true, /*has_snapshot=*/false));
+      static_cast<void>(settings.set_value(name, find_session_value(name).value_or(value),
+                                           /*is_local=*/true, /*has_snapshot=*/false));
     }
+  }
+
+  // Returns the value that the body has given name without LOCAL, which overrides the SET clause.
+  [[nodiscard]] std::optional<std::string> find_session_value(std::string_view name) const {
+    const Settings::Snapshot& state = context_.settings.get_snapshot();
+    if (state.persistent == applied_settings_.persistent) return std::nullopt;
+    const std::string key = context_.settings.get_setting(name).value_or(SettingValue()).name;
+    const auto find_text = [&](const SettingValues& values) {
+      const auto entry = values.texts.find(key);
+      return entry == values.texts.end() ? std::nullopt : std::optional(entry->second);
+    };
+    std::optional<std::string> text = find_text(*state.persistent);
+    const bool is_assigned =
+        text != find_text(*applied_settings_.persistent) ||
+        (text == find_text(*state.current) && text != find_text(*applied_settings_.current));
+    return is_assigned ? text : std::nullopt;
   }
 
   SessionContext& context_;
   const RoutineSchema& routine_;
-  ObjectId role_id_ = kSuperuserId;
-  std::string user_name_;
+  std::optional<RoleScope> role_;
   Settings::Snapshot old_settings_;
   Settings::Snapshot applied_settings_;
   std::vector<RoutineSetting> old_values_;
@@ -166,6 +181,7 @@ Result<Value> invoke_routine(SessionContext& context, const Invocation& invocati
     return make_error(ErrorCode::kUndefinedFunction, "the function with OID {} does not exist",
                       invocation.call.id);
   }
+  TRY(check_code_owner(context, routine->id, "routine", routine->name));
   return context.nested->run_routine_body(routine->volatility == RoutineVolatility::kVolatile,
                                           [&] { return run_body(context, *routine, invocation); });
 }

@@ -36,7 +36,7 @@ bool is_copy_from(const ParsedStatement& statement) {
 }
 
 bool is_unmodifying_query(const PreparedStatement& statement) {
-  return statement.get_parsed().is_query() && !statement.get_latest_plan()->is_modifying;
+  return statement.get_parsed().is_query() && is_computed_by_fetch(*statement.get_latest_plan());
 }
 
 class ExtendedQuery final : public Batch {
@@ -234,6 +234,7 @@ class ExtendedQuery final : public Batch {
     const bool may_defer =
         !context_.is_one_shot() || std::ranges::none_of(later_requests_, executes_portal);
     if (may_defer && TRY(session_.executor.try_defer_portal(portal, may_change_columns))) return {};
+    portal.starts_before_fetch = true;
     TRY(start_portal(portal));
     portal.rows.suspend_execution();
     return {};

@@ -12,6 +12,8 @@ Result<std::shared_ptr<Portal>> PortalSet::create_portal(
     unnamed_.parameters.clear();
     unnamed_.result_formats.clear();
     unnamed_.commits_at_sync = false;
+    unnamed_.starts_before_fetch = false;
+    unnamed_.waiting_plan.reset();
     unnamed_.plan.reset();
     unnamed_.snapshot.reset();
     unnamed_.creation_index = creation_count_++;

@@ -37,6 +37,8 @@ struct PortalSnapshot {
   // Set if the query scans a table in the session's transaction. See
   // Transaction::limit_visible_writes.
   std::optional<std::size_t> write_count;
+  // See find_required_role_id.
+  std::optional<ObjectId> required_role_id;
 };
 
 // A statement with its parameters, and its result once it has started. An SQL cursor is a portal.
@@ -46,6 +48,8 @@ struct Portal {
   absl::InlinedVector<ValueFormat, 16> result_formats;
   // Bound by the extended protocol, whose implicit transaction lasts until the next Sync.
   bool commits_at_sync = false;
+  // Started by a Bind or DECLARE, which must have no side effect.
+  bool starts_before_fetch = false;
   // Outlives its transaction, if that commits.
   bool is_holdable = false;
   // The number of portals that the session created before this one.
@@ -62,6 +66,8 @@ struct Portal {
   // Null if the statement returns no rows.
   std::shared_ptr<const std::vector<ResultColumn>> columns;
   RowStream rows;
+  // Set while rows is pending, if the query has to wait for table rows once it starts.
+  std::shared_ptr<CachedPlan> waiting_plan;
   // See Transaction::confirm_statement.
   bool confirms_empty_result = false;
 };

@@ -28,10 +28,11 @@ Result<bool> execute_and_compare(SessionContext& context, TransactionController&
     const auto digest = std::make_shared<ResultDigest>();
     std::shared_ptr<CachedPlan> plan = TRY(transactions.begin_query(*entry.statement));
     RowStream rows;
-    TRY(rows.open(context, std::move(plan), entry.parameters, digest));
     // Reads as far as the client did.
     const ResultDigest& expected = *entry.digest;
     const std::uint64_t read_count = expected.read_row_count + (expected.has_reached_end ? 1 : 0);
+    if (read_count == 0 && is_computed_by_fetch(*plan->plan)) continue;
+    TRY(rows.open(context, std::move(plan), entry.parameters, digest));
     for (std::uint64_t count = 0; count < read_count; ++count) {
       TRY(rows.read_row());
     }

@@ -8,8 +8,11 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/raised_error.h"
 #include "runtime/time_slice.h"
+#include "sql/context/role_scope.h"
 #include "sql/foreign_key/after_triggers.h"
+#include "sql/plan/privileges.h"
 #include "txn/conflict_error.h"
 #include "types/wire_format.h"
 
@@ -26,11 +29,6 @@ std::size_t count_final_locks(const plan::Node& root) {
   return lock == nullptr ? 0 : lock->tables.size();
 }
 
-// PostgreSQL computes all rows of any other statement at its start.
-bool is_computed_by_fetch(const Plan& plan) {
-  return !plan.is_modifying && plan.explain_mode == ExplainMode::kNone;
-}
-
 ObjectId get_table_id(std::span<const TableSchema* const> tables, TreeId tree) {
   const auto table = std::ranges::find_if(tables, [&](const TableSchema* candidate) {
     return candidate->get_clustered_index().tree == tree;
@@ -42,11 +40,31 @@ ObjectId get_table_id(std::span<const TableSchema* const> tables, TreeId tree) {
 // Returns whether a failure with code leaves the transaction usable. The SQLSTATE classes are those
 // of resources, limits and internal errors.
 bool is_query_error(ErrorCode code) {
+  if (is_raised(code)) return true;
   const std::string error_class = get_sqlstate(code).substr(0, 2);
   return is_data_error(code) && error_class != "53" && error_class != "54" && error_class != "XX";
 }
 
 }  // namespace
+
+bool is_computed_by_fetch(const Plan& plan) {
+  return !plan.is_modifying && !plan.call_outputs && plan.explain_mode == ExplainMode::kNone;
+}
+
+std::optional<ObjectId> find_required_role_id(const SessionContext& context, const Plan& plan) {
+  if (is_superuser(*context.catalog, context.role_id) || !depends_on_role(plan))
+    return std::nullopt;
+  return context.role_id;
+}
+
+Result<void> check_fetching_role(const SessionContext& context,
+                                 std::optional<ObjectId> required_role_id) {
+  if (required_role_id.value_or(context.role_id) == context.role_id) return {};
+  return make_error(ErrorCode::kFeatureNotSupported,
+                    R"(fetching as role "{}" from a cursor that another role has opened or )"
+                    "computed is not supported",
+                    context.user_name);
+}
 
 auto RowStream::enter_plan() {
   StatementFrame& frame = *context_->statement;
@@ -60,29 +78,48 @@ auto RowStream::enter_plan() {
   });
 }
 
+void RowStream::assign_plan(SessionContext& context, std::shared_ptr<CachedPlan> plan,
+                            std::shared_ptr<ResultDigest> digest) {
+  close();
+  context_ = &context;
+  const Plan& query = execution_.emplace(std::move(plan)).get_plan();
+  digest_ = std::move(digest);
+  if (!digest_) return;
+  column_types_.clear();
+  for (const ResultColumn& column : query.columns) {
+    column_types_.push_back(column.type.id);
+  }
+}
+
+Result<void> RowStream::start_execution(std::span<const Value> parameters) {
+  const ExecutionLease& execution = *execution_;
+  const Plan& query = execution.get_plan();
+  const Settings::Snapshot settings =
+      digest_ ? context_->settings.get_snapshot() : Settings::Snapshot();
+  const auto leave_plan = enter_plan();
+  const auto open_execution = [&] { return execution->open(*context_, parameters); };
+  TRY(query.is_modifying ? run_modifying_statement(*context_, open_execution) : open_execution());
+  if (query.command != QueryCommand::kSelect) changed_row_count_ = execution->get_row_count();
+  if (digest_) {
+    digest_->changed_row_count = changed_row_count_;
+    add_settings_to_digest(settings);
+  }
+  return {};
+}
+
 Result<void> RowStream::open(SessionContext& context, std::shared_ptr<CachedPlan> plan,
                              std::span<const Value> parameters,
                              std::shared_ptr<ResultDigest> digest) {
-  close();
-  const Plan& query = *plan->plan;
-  const ExecutionLease& execution = execution_.emplace(std::move(plan));
-  context_ = &context;
-  const Settings::Snapshot settings =
-      digest ? context.settings.get_snapshot() : Settings::Snapshot();
-  const auto leave_plan = enter_plan();
-  const auto open_execution = [&] { return execution->open(context, parameters); };
-  TRY(query.is_modifying ? run_modifying_statement(context, open_execution) : open_execution());
-  if (query.command != QueryCommand::kSelect) changed_row_count_ = execution->get_row_count();
-  if (digest) {
-    digest_ = std::move(digest);
-    digest_->changed_row_count = changed_row_count_;
-    add_settings_to_digest(settings);
-    column_types_.clear();
-    for (const ResultColumn& column : query.columns) {
-      column_types_.push_back(column.type.id);
-    }
-  }
-  return {};
+  assign_plan(context, std::move(plan), std::move(digest));
+  return start_execution(parameters);
+}
+
+void RowStream::open_lazily(SessionContext& context, std::shared_ptr<CachedPlan> plan,
+                            std::span<const Value> parameters,
+                            std::shared_ptr<ResultDigest> digest) {
+  CHECK(is_computed_by_fetch(*plan->plan));
+  assign_plan(context, std::move(plan), std::move(digest));
+  pending_parameters_.emplace(parameters.begin(), parameters.end());
 }
 
 Result<void> RowStream::add_row(SessionContext& context, std::span<const Value> row) {
@@ -95,7 +132,7 @@ Result<void> RowStream::add_row(SessionContext& context, std::span<const Value> 
 }
 
 Result<std::optional<std::span<const Value>>> RowStream::read_row() {
-  if (setting_dependencies_ || opening_dependencies_) [[unlikely]] {
+  if (setting_dependencies_ || opening_dependencies_ || required_role_id_) [[unlikely]] {
     TRY(check_settings());
   }
   has_started_ = true;
@@ -111,12 +148,14 @@ Result<std::optional<std::span<const Value>>> RowStream::read_row() {
     TRY(check_for_interrupt());
   } else {
     setting_dependencies_.reset();
+    required_role_id_.reset();
   }
   if (digest_) add_to_digest(row);
   return row;
 }
 
 Result<void> RowStream::check_settings() {
+  if (required_role_id_) TRY(check_fetching_role(*context_, required_role_id_));
   if (opening_dependencies_) TRY(opening_dependencies_->check_unchanged(context_->settings));
   opening_dependencies_.reset();
   if (setting_dependencies_) TRY(setting_dependencies_->check_unchanged(context_->settings));
@@ -124,9 +163,14 @@ Result<void> RowStream::check_settings() {
 }
 
 void RowStream::suspend_execution() {
-  auto& dependencies = has_started_ ? setting_dependencies_ : opening_dependencies_;
-  if (!execution_ || dependencies || !is_computed_by_fetch(execution_->get_plan())) return;
+  if (!execution_ || !is_computed_by_fetch(execution_->get_plan())) return;
   const Plan& plan = execution_->get_plan();
+  if (digest_ && calls_volatile_system_function(plan))
+    suspended_settings_ = context_->settings.get_snapshot().current;
+  if (!std::exchange(was_suspended_, true))
+    required_role_id_ = find_required_role_id(*context_, plan);
+  auto& dependencies = has_started_ ? setting_dependencies_ : opening_dependencies_;
+  if (dependencies || is_pending()) return;
   dependencies = std::make_unique<SettingDependencies>();
   dependencies->add_reads(
       has_started_ ? list_cached_setting_reads(plan) : list_opening_setting_reads(plan),
@@ -135,12 +179,26 @@ void RowStream::suspend_execution() {
 
 Result<void> RowStream::buffer_remaining_rows() {
   if (!execution_ || is_computing_) return {};
-  if (const Plan& plan = execution_->get_plan(); is_computed_by_fetch(plan)) {
-    if (!setting_dependencies_) setting_dependencies_ = std::make_unique<SettingDependencies>();
-    setting_dependencies_->add_reads(list_setting_reads(plan), context_->settings);
-    context_->statement->is_reading_ahead = true;
-  }
-  const absl::Cleanup allow_side_effects = [&] { context_->statement->is_reading_ahead = false; };
+  const Plan& plan = execution_->get_plan();
+  if (!is_computed_by_fetch(plan)) return fill_buffer();
+  // The caller can be a routine or a deferred trigger, whose role and settings the query must not
+  // get. The outer scope restores that role, because a change of the settings can replace it.
+  Settings& settings = context_->settings;
+  const RoleScope caller_role(*context_, context_->role_id);
+  const absl::Cleanup restore_caller = [&, caller_settings = settings.get_snapshot(),
+                                        definer_depth = std::exchange(context_->definer_depth, 0)] {
+    settings.roll_back_to(caller_settings);
+    context_->definer_depth = definer_depth;
+    context_->statement->is_reading_ahead = false;
+  };
+  if (context_->client_settings != nullptr) settings.roll_back_to(*context_->client_settings);
+  const RoleScope fetching_role(
+      *context_, required_role_id_.value_or(
+                     settings.get_values().role_id.value_or(context_->session_role_id)));
+  if (depends_on_role(plan)) required_role_id_ = context_->role_id;
+  if (!setting_dependencies_) setting_dependencies_ = std::make_unique<SettingDependencies>();
+  setting_dependencies_->add_reads(list_setting_reads(plan), settings);
+  context_->statement->is_reading_ahead = true;
   return fill_buffer();
 }
 
@@ -189,11 +247,16 @@ Result<void> RowStream::hold_remaining_rows() {
   if (execution_) TRY(fill_buffer());
   if (buffered_error_) return Failure(*buffered_error_);
   setting_dependencies_.reset();
+  required_role_id_.reset();
   buffered_locks_.clear();
   return {};
 }
 
 void RowStream::close() {
+  pending_parameters_.reset();
+  required_role_id_.reset();
+  suspended_settings_.reset();
+  was_suspended_ = false;
   execution_.reset();
   digest_.reset();
   changed_row_count_ = 0;
@@ -226,7 +289,25 @@ Result<void> RowStream::count_buffered_bytes(std::size_t byte_count) {
                     kMaxBufferedRowBytes);
 }
 
+// A replay computes all rows of a query together, with the settings of its start. Side effects
+// would then precede the statements between the fetches.
+void RowStream::check_replay_order() {
+  ReplayLog& log = context_->transaction_state.replay_log;
+  const std::shared_ptr<const SettingValues> settings = std::exchange(suspended_settings_, nullptr);
+  if (log.is_recording() && !context_->statement->is_reading_ahead &&
+      (log.get_entries().back().digest != digest_ ||
+       settings != context_->settings.get_snapshot().current)) {
+    log.stop_recording();
+  }
+}
+
 Result<bool> RowStream::advance_execution(const ExecutionLease& execution) {
+  if (suspended_settings_) [[unlikely]] {
+    check_replay_order();
+  }
+  if (pending_parameters_) [[unlikely]] {
+    TRY(start_execution(*std::exchange(pending_parameters_, std::nullopt)));
+  }
   const auto leave_plan = enter_plan();
   if (!digest_) return execution->advance();
   const Settings::Snapshot settings = context_->settings.get_snapshot();

@@ -15,6 +15,17 @@ namespace quorate {
 // The limit on the rows that one portal or cursor holds, in memory or in a temporary file.
 inline constexpr std::size_t kMaxBufferedRowBytes = std::size_t{512} << 20U;
 
+// PostgreSQL computes all rows of any other statement at its start.
+[[nodiscard]] bool is_computed_by_fetch(const Plan& plan);
+
+// Returns the role that alone may fetch from a cursor for plan, if the current role opens it. The
+// query of a superuser runs as whichever role fetches, as in PostgreSQL.
+[[nodiscard]] std::optional<ObjectId> find_required_role_id(const SessionContext& context,
+                                                            const Plan& plan);
+// Fails with kFeatureNotSupported if required_role_id is set and is not the current role.
+[[nodiscard]] Result<void> check_fetching_role(const SessionContext& context,
+                                               std::optional<ObjectId> required_role_id);
+
 // The result rows of a statement: from a running query, or from a buffer.
 class RowStream {
  public:
@@ -22,6 +33,17 @@ class RowStream {
   // be null, and is otherwise kept up to date.
   Result<void> open(SessionContext& context, std::shared_ptr<CachedPlan> plan,
                     std::span<const Value> parameters, std::shared_ptr<ResultDigest> digest);
+
+  // Like open, but the plan starts only when its first row is needed, because starting can already
+  // call a function, as in LIMIT or FROM. Requires is_computed_by_fetch.
+  void open_lazily(SessionContext& context, std::shared_ptr<CachedPlan> plan,
+                   std::span<const Value> parameters, std::shared_ptr<ResultDigest> digest);
+  // Returns whether the plan of open_lazily has yet to start.
+  [[nodiscard]] bool is_pending() const { return pending_parameters_.has_value(); }
+
+  // Fails with kFeatureNotSupported if the remaining rows are invalid with the current role or
+  // settings. read_row and hold_remaining_rows call this.
+  Result<void> check_settings();
 
   // Appends a row to a stream that is not running a query.
   Result<void> add_row(SessionContext& context, std::span<const Value> row);
@@ -77,7 +99,10 @@ class RowStream {
 
   // Marks the plan as running until the result is destroyed.
   auto enter_plan();
-  Result<void> check_settings();
+  void assign_plan(SessionContext& context, std::shared_ptr<CachedPlan> plan,
+                   std::shared_ptr<ResultDigest> digest);
+  Result<void> start_execution(std::span<const Value> parameters);
+  void check_replay_order();
   Result<void> fill_buffer();
   Result<void> check_for_interrupt();
   // Requires buffer_.
@@ -90,6 +115,8 @@ class RowStream {
 
   SessionContext* context_ = nullptr;
   std::optional<ExecutionLease> execution_;
+  // See is_pending.
+  std::optional<std::vector<Value>> pending_parameters_;
   bool is_computing_ = false;
   std::uint64_t changed_row_count_ = 0;
 
@@ -107,10 +134,16 @@ class RowStream {
   // Those of open, which count only until the first read_row. Null unless it was suspended before.
   std::unique_ptr<SettingDependencies> opening_dependencies_;
   bool has_started_ = false;
+  bool was_suspended_ = false;
+  // The only role that may fetch: one that has opened the query and is no superuser, or the one
+  // that has computed the buffered rows. Absent if the rows do not depend on the role.
+  std::optional<ObjectId> required_role_id_;
 
   std::shared_ptr<ResultDigest> digest_;
   // Set with digest_.
   std::vector<TypeId> column_types_;
+  // Those at the last suspension of a query with a digest and side effects, until it continues.
+  std::shared_ptr<const SettingValues> suspended_settings_;
 };
 
 }  // namespace quorate

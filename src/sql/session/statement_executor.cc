@@ -133,7 +133,7 @@ Result<bool> StatementExecutor::try_defer_portal(Portal& portal, bool may_change
     return false;
   }
   const ExecutionState& execution = context_.transaction_state.execution;
-  PortalSnapshot snapshot;
+  PortalSnapshot snapshot{.required_role_id = find_required_role_id(context_, plan)};
   if (transactions_.renews_snapshot() ||
       (!execution.has_read_tables && !execution.has_writing_statement)) {
     snapshot.transaction = context_.transaction->copy_snapshot();
@@ -165,7 +165,18 @@ bool StatementExecutor::has_changed_table(const TableSchema* table) const {
 
 Result<void> StatementExecutor::read_portal(Portal& portal,
                                             absl::FunctionRef<Result<void>()> read) {
-  Result<void> result = portal.snapshot ? read_at_snapshot(portal, *portal.snapshot, read) : read();
+  const auto start_and_read = [&]() -> Result<void> {
+    if (portal.snapshot) TRY(check_fetching_role(context_, portal.snapshot->required_role_id));
+    if (portal.waiting_plan && portal.rows.is_pending()) [[unlikely]] {
+      TRY(portal.rows.check_settings());
+      portal.rows.close();
+      TRY(run_waiting_query(std::exchange(portal.waiting_plan, nullptr), portal.parameters,
+                            portal));
+    }
+    return read();
+  };
+  Result<void> result = portal.snapshot ? read_at_snapshot(portal, *portal.snapshot, start_and_read)
+                                        : start_and_read();
   portal.rows.suspend_execution();
   // The commit discards a cursor whose fetch has failed.
   if (!result) portal.is_holdable = false;
@@ -303,19 +314,18 @@ Result<CommandTag> StatementExecutor::start_query(
   }
   portal.columns = get_result_columns(cached_plan->plan);
   ReplayLog& replay_log = context_.transaction_state.replay_log;
-  if (transactions_.may_use_rows(*cached_plan)) [[unlikely]] {
-    TRY(transactions_.run_waiting_statement(cached_plan.get(), [&]() -> Result<void> {
-      if (std::vector<LockedRow>* rows = context_.statement->locked_rows) rows->clear();
-      Result<void> result = portal.rows.open(context_, cached_plan, parameters, /*digest=*/nullptr);
-      if (result) result = portal.rows.hold_remaining_rows();
-      if (!result) portal.rows.close();
-      return result;
-    }));
+  const bool may_wait = transactions_.may_use_rows(*cached_plan);
+  std::shared_ptr<ResultDigest> digest =
+      may_wait || context_.statement->is_running_plan
+          ? nullptr
+          : replay_log.record_query(context_, statement, plan, parameters);
+  if (portal.starts_before_fetch && calls_volatile_system_function(plan)) [[unlikely]] {
+    portal.rows.open_lazily(context_, cached_plan, parameters, std::move(digest));
+    if (may_wait) portal.waiting_plan = cached_plan;
+  } else if (may_wait) [[unlikely]] {
+    TRY(run_waiting_query(cached_plan, parameters, portal));
   } else {
-    TRY(portal.rows.open(context_, cached_plan, parameters,
-                         context_.statement->is_running_plan
-                             ? nullptr
-                             : replay_log.record_query(context_, statement, plan, parameters)));
+    TRY(portal.rows.open(context_, cached_plan, parameters, std::move(digest)));
   }
   // A client that is told that nothing matched may never send the commit that would confirm it.
   if (plan.command != QueryCommand::kSelect && portal.rows.get_changed_row_count() == 0) {
@@ -331,6 +341,18 @@ Result<CommandTag> StatementExecutor::start_query(
       .fixed_count = portal.rows.get_changed_row_count()};
 }
 
+Result<void> StatementExecutor::run_waiting_query(const std::shared_ptr<CachedPlan>& plan,
+                                                  std::span<const Value> parameters,
+                                                  Portal& portal) {
+  return transactions_.run_waiting_statement(plan.get(), [&]() -> Result<void> {
+    if (std::vector<LockedRow>* rows = context_.statement->locked_rows) rows->clear();
+    Result<void> result = portal.rows.open(context_, plan, parameters, /*digest=*/nullptr);
+    if (result) result = portal.rows.hold_remaining_rows();
+    if (!result) portal.rows.close();
+    return result;
+  });
+}
+
 Result<CommandTag> StatementExecutor::execute_copy(const ast::CopyStatement& statement,
                                                    const Portal& portal) {
   CommandTag tag{.name = "COPY", .count = CommandTag::Count::kFixed};
@@ -338,6 +360,7 @@ Result<CommandTag> StatementExecutor::execute_copy(const ast::CopyStatement& sta
     tag.fixed_count = TRY(execute_copy_in(statement, portal));
     return tag;
   }
+  const bool follows_write = context_.transaction_state.execution.has_writing_statement;
   TRY(transactions_.begin_statement(StatementKind::kRead));
   transactions_.record_statement(std::hash<std::string_view>()(tag.name));
   CopyPlan plan = TRY(plan_copy(statement, context_));
@@ -346,6 +369,7 @@ Result<CommandTag> StatementExecutor::execute_copy(const ast::CopyStatement& sta
     TRY(prepare_write("COPY", classify_plan(*plan.query)));
     plan = TRY(plan_copy(statement, context_));
   }
+  if (follows_write) TRY(transactions_.move_snapshot(tag.name));
   context_.transaction_state.execution.has_read_tables = true;
   TRY(transactions_.record_plan(*plan.query));
   if (context_.transaction_state.imported_snapshot) {
@@ -379,7 +403,9 @@ Result<std::uint64_t> StatementExecutor::execute_copy_in(const ast::CopyStatemen
   std::uint64_t row_count = 0;
   const auto insert_rows = [&]() -> Result<void> {
     input.rewind();
+    const bool follows_write = context_.transaction_state.execution.has_writing_statement;
     TRY(prepare_write("COPY FROM"));
+    if (follows_write) TRY(transactions_.move_snapshot("COPY FROM"));
     const CopyPlan plan = TRY(plan_copy(statement, context_));
     // The client has sent its data for the columns that the table had at the start.
     if (!has_same_columns(plan, initial_plan) ||

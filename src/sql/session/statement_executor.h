@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "sql/session/portal.h"
@@ -54,6 +56,9 @@ class StatementExecutor {
  private:
   Result<CommandTag> start_query(const std::shared_ptr<PreparedStatement>& statement,
                                  std::span<const Value> parameters, Portal& portal);
+  // Computes all rows of a plan for which TransactionController::may_use_rows holds.
+  Result<void> run_waiting_query(const std::shared_ptr<CachedPlan>& plan,
+                                 std::span<const Value> parameters, Portal& portal);
   Result<CommandTag> start_deferred_query(Portal& portal);
   // Returns whether the transaction has created, altered or written table.
   [[nodiscard]] bool has_changed_table(const TableSchema* table) const;
@@ -93,6 +98,8 @@ class StatementExecutor {
   PortalSet& portals_;
   // The argument of the current call of start_portal.
   bool is_standalone_ = false;
+  // By name, the statements that a SECURITY DEFINER routine has prepared.
+  std::map<std::string, std::weak_ptr<PreparedStatement>> definer_statements_;
 };
 
 }  // namespace quorate

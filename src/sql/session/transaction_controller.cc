@@ -187,26 +187,27 @@ Result<void> TransactionController::begin_statement(StatementKind kind, bool is_
 }
 
 Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(PreparedStatement& statement,
-                                                                       bool may_change_columns) {
+                                                                       bool may_change_columns,
+                                                                       bool has_reading_arguments) {
   TRY(acquire_snapshot());
   std::shared_ptr<CachedPlan> plan = TRY(statement.get_current_plan(context_, may_change_columns));
   const bool follows_write = state_.execution.has_writing_statement;
+  const auto uses_snapshot = [&] { return has_reading_arguments || plan->plan->uses_snapshot(); };
   // A new snapshot can have another catalog, in which a view locks rows.
   for (std::optional<StatementKind> kind; kind < plan->kind;) {
     kind = plan->kind;
     if (state_.has_only_queries &&
-        (plan->plan->has_writing_call() ||
-         (kind != StatementKind::kRead && plan->plan->uses_snapshot()))) {
+        (plan->plan->has_writing_call() || (kind != StatementKind::kRead && uses_snapshot()))) {
       TRY(require_current_data());
     }
-    TRY(begin_statement(plan->kind, confirms_after_execution(*plan)));
+    TRY(begin_statement(plan->kind, !has_reading_arguments && confirms_after_execution(*plan)));
     if (context_.catalog != plan->catalog.get())
       plan = TRY(statement.get_current_plan(context_, may_change_columns));
   }
   if (state_.execution.has_postponed_turn) TRY(context_.runner->renew_turn());
   if (context_.row_waiter != nullptr && is_interactive() && get_options().is_read_committed) {
     state_.execution.has_postponed_turn = false;
-    if (follows_write && plan->plan->uses_snapshot()) {
+    if (follows_write && uses_snapshot()) {
       TRY(portals_.buffer_running_portals());
       context_.used_trees.retain_snapshot(*context_.transaction);
       TRY(context_.transaction->begin_query(
@@ -219,7 +220,7 @@ Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(PreparedS
     context_.used_trees.retain_snapshot(*context_.transaction);
     if (!TRY(context_.transaction->advance_snapshot(may_move_snapshot())))
       context_.get_locks().record_outdated_search();
-  } else if (follows_write && is_interactive() && plan->plan->uses_snapshot() &&
+  } else if (follows_write && is_interactive() && uses_snapshot() &&
              get_options().is_read_committed) {
     context_.used_trees.retain_snapshot(*context_.transaction);
     TRY(context_.transaction->begin_query(
@@ -228,7 +229,7 @@ Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(PreparedS
          // NOWAIT fails on a row that has changed since the snapshot.
          .is_strong = plan->kind == StatementKind::kLocking && has_nowait_lock(*plan->plan)}));
   }
-  state_.execution.has_read_tables |= plan->plan->uses_snapshot();
+  state_.execution.has_read_tables |= uses_snapshot();
   record_statement(plan->fingerprint);
   if (is_interactive()) {
     const bool takes_named_locks = plan->kind == StatementKind::kLocking &&
@@ -250,6 +251,16 @@ Result<void> TransactionController::begin_table_lock() {
   context_.used_trees.retain_snapshot(*context_.transaction);
   return context_.transaction->begin_query(
       {.fingerprint = fingerprint, .may_move = may_move_snapshot(), .is_strong = true});
+}
+
+Result<void> TransactionController::move_snapshot(std::string_view command) {
+  if (!is_interactive() || !get_options().is_read_committed) return {};
+  if (context_.row_waiter != nullptr) TRY(portals_.buffer_running_portals());
+  context_.used_trees.retain_snapshot(*context_.transaction);
+  // The command cannot be repeated, so it waits for the commits that precede it.
+  return context_.transaction->begin_query({.fingerprint = std::hash<std::string_view>()(command),
+                                            .may_move = may_move_snapshot(),
+                                            .is_strong = true});
 }
 
 Result<void> TransactionController::record_plan(const Plan& plan) {
@@ -505,7 +516,14 @@ Result<void> TransactionController::commit() {
   if (result && interactive_transaction_) result = commit_interactive();
   const std::vector<PostCommitTask> tasks = std::exchange(state_.execution.post_commit_tasks, {});
   const bool has_notified = result && state_.execution.notifications;
+  // The tasks belong to the last statement: they run with its settings, and decide whether those
+  // stay.
+  const bool runs_tasks = result && !tasks.empty();
+  const Settings::Snapshot settings =
+      runs_tasks ? context_.settings.get_snapshot() : Settings::Snapshot();
+  if (runs_tasks) context_.settings.roll_back();
   end_transaction(result.has_value());
+  if (runs_tasks) context_.settings.restore_snapshot(settings);
   close_slot_cursors(context_, /*stores_positions=*/result.has_value());
   if (has_notified && context_.listener) context_.listener->receive_own_notifications();
   for (const PostCommitTask& task : tasks) {
@@ -685,6 +703,8 @@ Result<void> TransactionController::finish_commit(Result<void> result) {
 }
 
 Result<void> TransactionController::commit_interactive() {
+  // A replay fires the deferred triggers again, so it must not see the settings that they leave.
+  const Settings::Snapshot settings = context_.settings.get_snapshot();
   Result<void> result = prepare_commit();
   if (!result) result = confirm_failure(std::move(result.error()));
   detach_transaction();
@@ -695,9 +715,12 @@ Result<void> TransactionController::commit_interactive() {
     context_.runner->record_loss(*transaction);
   }
   transaction.reset();
-  result = is_loss(result) && state_.replay_log.is_recording()
-               ? replay_transaction(std::move(result.error()))
-               : finish_commit(std::move(result));
+  if (is_loss(result) && state_.replay_log.is_recording()) {
+    context_.settings.restore_snapshot(settings);
+    result = replay_transaction(std::move(result.error()));
+  } else {
+    result = finish_commit(std::move(result));
+  }
   state_.has_lost = is_loss(result);
   return result;
 }
@@ -706,6 +729,10 @@ Result<void> TransactionController::replay_transaction(Error conflict) {
   const std::shared_ptr<const Catalog> catalog = state_.execution.snapshot_catalog;
   const bool has_id = state_.id.has_value();
   state_.replay_log.begin_replay();
+  TemporaryObjects* const temporary_objects = context_.temporary_objects.get();
+  TemporaryObjects::Counters counters;
+  if (temporary_objects != nullptr) counters = temporary_objects->get_used_counters();
+  const SequenceCache::CurrentValues sequence_values = context_.sequences.get_current_values();
   // A refusal must end the one-shot transaction, which kSerializationFailure would not.
   constexpr ErrorCode kRefused = ErrorCode::kTransactionRollback;
   Result<void> result = run_one_shot(
@@ -727,6 +754,11 @@ Result<void> TransactionController::replay_transaction(Error conflict) {
                           "The transaction was replayed, but a result already sent has changed.");
       },
       ExecutionKind::kReplay);
+  // The client has received values that a failed replay may not have reached.
+  if (!result) {
+    if (temporary_objects != nullptr) temporary_objects->restore_used_counters(std::move(counters));
+    context_.sequences.restore_current_values(sequence_values);
+  }
   // The client does not know of the session locks that a failed replay has acquired.
   if (SessionLocks* locks = context_.find_locks(); locks != nullptr && !result)
     locks->discard_execution();

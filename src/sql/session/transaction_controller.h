@@ -53,9 +53,13 @@ class TransactionController {
   Result<void> begin_table_lock();
 
   // Calls begin_statement for the plan of statement, and returns the plan for the resulting
-  // catalog.
+  // catalog. has_reading_arguments says that the caller will compute parameters from tables.
   Result<std::shared_ptr<CachedPlan>> begin_query(PreparedStatement& statement,
-                                                  bool may_change_columns = false);
+                                                  bool may_change_columns = false,
+                                                  bool has_reading_arguments = false);
+  // Call after begin_statement for a command that follows a write, and reads tables without
+  // begin_query. Under READ COMMITTED, moves the snapshot as begin_query does.
+  Result<void> move_snapshot(std::string_view command);
 
   // Ends the reservation for a loser's retry if fingerprint, which identifies the current
   // statement, shows another transaction. begin_query calls this.

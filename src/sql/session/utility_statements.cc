@@ -17,6 +17,7 @@
 #include "sql/session/initial_settings.h"
 #include "sql/session/lock_tables.h"
 #include "sql/session/statement_executor.h"
+#include "sql/table/code_owner.h"
 #include "sql/table/table_triggers.h"
 
 namespace quorate {
@@ -52,6 +53,43 @@ Result<void> fire_truncate_triggers(SessionContext& context, const ast::DdlState
   });
 }
 
+// ALTER TABLE can evaluate the defaults and check constraints of its table, and LIKE copies them.
+Result<void> check_used_expressions(SessionContext& context, const ast::DdlStatement& statement) {
+  const auto check_table = [&](const ast::QualifiedName& name) {
+    const std::optional<Relation> relation =
+        context.catalog->find_relation(name.schema, name.name, context.get_search_path());
+    const auto* table = relation ? get_relation_as<TableSchema>(*relation) : nullptr;
+    return table == nullptr ? Result<void>() : check_expression_owner(context, *table);
+  };
+  if (const auto* alteration = std::get_if<ast::AlterTable>(&statement.body))
+    return check_table(alteration->table);
+  if (const auto* creation = std::get_if<ast::CreateTable>(&statement.body)) {
+    for (const ast::LikeClause& clause : creation->like_clauses) {
+      if (clause.copies_checks || clause.copies_defaults) TRY(check_table(clause.source));
+    }
+  }
+  return {};
+}
+
+Result<std::vector<plan::Expression>> bind_arguments(const ast::Execute& statement,
+                                                     std::span<const Type> types,
+                                                     SessionContext& context) {
+  std::vector<plan::Expression> arguments;
+  arguments.reserve(types.size());
+  for (const ast::Expression& argument : statement.arguments) {
+    arguments.push_back(TRY(bind_row_expression(argument, context, nullptr, types[arguments.size()],
+                                                "EXECUTE parameters")));
+  }
+  return arguments;
+}
+
+bool calls_routine(const plan::Expression& root) {
+  return plan::contains_expression(root, [](const plan::Expression& expression) {
+    const auto* call = expression.get_if<plan::SystemCall>();
+    return call != nullptr && call->function->routine;
+  });
+}
+
 }  // namespace
 
 Result<CommandTag> StatementExecutor::execute_utility(const ast::DdlStatement& statement,
@@ -63,7 +101,9 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::DdlStatement& s
         statement.tag);
   }
   const bool is_standalone = is_standalone_;
+  const bool follows_write = context_.transaction_state.execution.has_writing_statement;
   TRY(prepare_write(statement.tag));
+  TRY(check_used_expressions(context_, statement));
   TRY(fire_truncate_triggers(context_, statement, /*is_before=*/true));
   TRY(check_no_deferred_keys(context_, statement));
   // The commit does not repeat the scan of a constraint that no longer exists.
@@ -90,6 +130,7 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::DdlStatement& s
     if (plan->kind == StatementKind::kLocking && result.row_count == 0)
       TRY(context_.transaction->confirm_statement());
   } else {
+    if (creation != nullptr && follows_write) TRY(transactions_.move_snapshot(statement.tag));
     TRY(execute());
   }
   TRY(check_no_table_in_use(context_, *result.catalog));
@@ -204,7 +245,12 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::Prepare& statem
   auto parsed =
       std::make_shared<ParsedStatement>(portal.statement->get_parsed().get_source(),
                                         ast::Statement{statement.query}, std::move(types));
-  TRY(statements_.add_statement(statement.name, TRY(prepare_statement(std::move(parsed)))));
+  const std::shared_ptr<PreparedStatement> prepared = TRY(prepare_statement(std::move(parsed)));
+  TRY(statements_.add_statement(statement.name, prepared));
+  if (context_.definer_depth > 0) {
+    std::erase_if(definer_statements_, [](const auto& entry) { return entry.second.expired(); });
+    definer_statements_[statement.name] = prepared;
+  }
   return CommandTag{"PREPARE"};
 }
 
@@ -222,14 +268,29 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::Execute& statem
                       R"(prepared statement "{}" has {} parameters, but {} were given)",
                       statement.name, types.size(), statement.arguments.size());
   }
+  if (context_.definer_depth > 0 && !is_superuser(*context_.catalog, context_.session_role_id)) {
+    const auto entry = definer_statements_.find(statement.name);
+    if (entry == definer_statements_.end() || entry->second.lock() != target) {
+      return make_error(ErrorCode::kInsufficientPrivilege,
+                        R"(permission denied: prepared statement "{}" belongs to another role, )"
+                        "and cannot run in a SECURITY DEFINER routine",
+                        statement.name);
+    }
+  }
   TRY(transactions_.acquire_snapshot());
+  std::vector<plan::Expression> arguments = TRY(bind_arguments(statement, types, context_));
+  // The arguments are a part of the statement, and read at its snapshot.
+  const std::shared_ptr<const Catalog> old_catalog = context_.get_catalog();
+  portal.plan = TRY(transactions_.begin_query(*target, /*may_change_columns=*/false,
+                                              std::ranges::any_of(arguments, calls_routine)));
+  if (context_.get_catalog() != old_catalog)
+    arguments = TRY(bind_arguments(statement, types, context_));
   std::vector<Value> parameters;
-  for (const ast::Expression& argument : statement.arguments) {
-    const RowExpression expression = TRY(RowExpression::create(
-        argument, context_, nullptr, types[parameters.size()], "EXECUTE parameters"));
-    // A replay would not evaluate the argument, and so give its values to later calls.
-    if (expression.is_volatile()) context_.transaction_state.replay_log.stop_recording();
-    parameters.push_back(TRY(expression.evaluate(context_)));
+  for (plan::Expression& argument : arguments) {
+    // A replay would not evaluate the argument again.
+    if (plan::is_volatile(argument) || calls_routine(argument))
+      context_.transaction_state.replay_log.stop_recording();
+    parameters.push_back(TRY(RowExpression(std::move(argument)).evaluate(context_)));
   }
   return start_query(target, parameters, portal);
 }
@@ -312,6 +373,7 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::DeclareCursor& 
   cursor->creation_time = context_.evaluation.statement_timestamp;
   cursor->parameters = portal.parameters;
   if (!TRY(try_defer_portal(*cursor, /*may_change_columns=*/true))) {
+    cursor->starts_before_fetch = true;
     cursor->tag = TRY(start_query(cursor->statement, cursor->parameters, *cursor));
     cursor->rows.suspend_execution();
   }

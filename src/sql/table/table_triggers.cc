@@ -6,6 +6,7 @@
 
 #include "sql/binder/binder.h"
 #include "sql/parser/parser.h"
+#include "sql/table/code_owner.h"
 
 namespace quorate {
 namespace {
@@ -38,6 +39,7 @@ TableTriggers::TableTriggers(const TableSchema& table, TriggerEvent event,
 }
 
 Result<void> TableTriggers::begin_statement(StatementContext& context) {
+  if (event_ != TriggerEvent::kDelete) TRY(check_expression_owner(context, *table_));
   if (triggers_.empty()) return {};
   TriggerQueue* const queue = &open_queue(context);
   for (TriggerQueue::Change& change : queue->changes) {
@@ -69,11 +71,17 @@ Result<Value> TableTriggers::fire_before_row(StatementContext& context, const Va
 
 Result<void> TableTriggers::queue_after_row(StatementContext& context, const Value& old_row,
                                             const Value& new_row) {
-  if (has_transition_table_)
-    TRY(open_queue(context).add_transition_row({table_, nullptr, event_, old_row, new_row}));
+  if (has_transition_table_) {
+    TRY(open_queue(context).add_transition_row(
+        {.table = table_, .event = event_, .old_row = old_row, .new_row = new_row}));
+  }
   for (Trigger& trigger : triggers_) {
     if (trigger.schema->is_before || !trigger.schema->is_for_each_row) continue;
-    const TriggerCall call{table_, trigger.schema, event_, old_row, new_row};
+    const TriggerCall call{.table = table_,
+                           .trigger = trigger.schema,
+                           .event = event_,
+                           .old_row = old_row,
+                           .new_row = new_row};
     if (TRY(evaluate_condition(context, trigger, call))) TRY(open_queue(context).add_call(call));
   }
   return {};
@@ -99,6 +107,7 @@ Result<void> TableTriggers::fire_for_statement(StatementContext& context, bool i
 
 Result<bool> TableTriggers::evaluate_condition(StatementContext& context, Trigger& trigger,
                                                const TriggerCall& call) const {
+  TRY(check_code_owner(context, table_->id, "trigger", trigger.schema->name));
   if (trigger.schema->condition_sql.empty()) return true;
   if (!trigger.condition) {
     const StoredSqlScope stored_sql(context);

@@ -1,0 +1,27 @@
+# A SET clause hid a SET of its body, and a cursor's function read an old setting
+
+## Found by
+
+An independent model tester, scripts `set_clause_hides_session_setting.py`, `cursor_function_reads_old_setting.py`.
+
+## Symptom
+
+After a function had selected a tenant's `search_path`, the transaction wrote to the previous tenant. A buffered row had
+the time zone from before a `SET`.
+
+## Cause
+
+The end of a routine restored each setting of its `SET` clauses, also one that the body had set for the session. A
+cursor assumed that a routine reads only `search_path`.
+
+## Fix
+
+A value that the body has set without `LOCAL` stays. A routine counts as reading every setting.
+
+## Cost
+
+After a cursor has computed the value of a routine early, any change of a setting fails its next fetch with `0A000`.
+
+## Test
+
+`StatementStartTest.SessionSettingOverridesSetClause`. The scripts are in `tests/regressions`.
