@@ -53,7 +53,8 @@ Result<std::size_t> count_stored_keys(TreeReader& reader, TreeId tree, std::stri
   return count;
 }
 
-void ShardedTreeRegistry::add_tree(TreeId tree) {
+void ShardedTreeRegistry::add_tree(Transaction& user, TreeId tree) {
+  if (get_page_transaction(user).has_allocated(tree)) return;
   const MutexLock lock(mutex_);
   suspended_pass_counts_.try_emplace(tree);
 }
@@ -70,7 +71,8 @@ bool ShardedTreeRegistry::has_tree(TreeId tree) const {
 
 void ShardedTreeRegistry::suspend_markers(TreeId tree) {
   const MutexLock lock(mutex_);
-  suspended_pass_counts_[tree] = kSuspendedPassCount;
+  const auto entry = suspended_pass_counts_.find(tree);
+  if (entry != suspended_pass_counts_.end()) entry->second = kSuspendedPassCount;
 }
 
 bool ShardedTreeRegistry::are_markers_suspended(TreeId tree) const {
@@ -105,10 +107,18 @@ Result<bool> has_snapshot_entry(Transaction& transaction, TreeId tree,
                                 std::string_view stored_key) {
   if (get_page_transaction(transaction).has_allocated(tree)) return false;
   return read_snapshot(transaction, [&](ReadView& view) -> Result<bool> {
-    const ReadView::PointRead point_read(
-        view, transaction.get_write_count() ? std::optional(stored_key) : std::nullopt);
+    const bool is_buffering = transaction.get_write_count().has_value();
+    const ReadView::PointRead point_read(view,
+                                         is_buffering ? std::optional(stored_key) : std::nullopt);
     const ReadView::KeyUse key_use(view, tree, stored_key);
-    return TRY(find_position(view, tree, stored_key)).has_key(stored_key);
+    const EntryPosition position = TRY(find_position(view, tree, stored_key));
+    // A deferred write can depend on the result, and is applied after the view has moved.
+    if (const PageHandle& leaf = position.page; !is_buffering) {
+      get_page_transaction(transaction)
+          .get_freshness()
+          .record_read({tree, leaf.id, leaf.version, leaf.image->get_right_sibling()});
+    }
+    return position.has_key(stored_key);
   });
 }
 

@@ -32,7 +32,8 @@ inline constexpr std::size_t kMarkerStampBytes = 13;
 static_assert(kFirstMarkerShard == 16, "shard numbers are stored");
 
 std::string make_shard_key(Shard shard, std::string_view key);
-// Requires that no key is a proper prefix of a bound of range.
+// Requires that no key is a proper prefix of range.end. If one is a proper prefix of range.begin,
+// the result can include its markers.
 KeyRange make_shard_range(Shard shard, const KeyRange& range);
 // Returns the range of the markers of all slots.
 KeyRange make_marker_range();
@@ -53,15 +54,18 @@ inline std::string_view get_logical_key(std::string_view stored_key) {
 Result<std::size_t> count_stored_keys(TreeReader& reader, TreeId tree, std::string_view key,
                                       Shard first_shard = 0);
 
-// The sharded trees that the transactions of one writer have used. Thread-safe.
+// The committed sharded trees that the transactions of one writer have used. Thread-safe.
 class ShardedTreeRegistry {
  public:
-  void add_tree(TreeId tree);
+  // Ignores a tree that user has created. ShardCompactor would change its spilled pages, and its id
+  // can be allocated again if user does not commit (F3).
+  void add_tree(Transaction& user, TreeId tree);
   void remove_tree(TreeId tree);
   [[nodiscard]] bool has_tree(TreeId tree) const;
 
   // Makes this writer's transactions erase entries of tree instead of adding markers, for the next
-  // passes of ShardCompactor. Call when markers accumulate or slow down scans.
+  // passes of ShardCompactor. Call when markers accumulate or slow down scans. Ignores a tree
+  // that has not been added.
   void suspend_markers(TreeId tree);
   [[nodiscard]] bool are_markers_suspended(TreeId tree) const;
 
@@ -88,6 +92,8 @@ ShardedTreeRegistry& get_sharded_trees(Transaction& transaction);
 bool is_bulk_transaction(Transaction& transaction);
 
 // These two ignore the writes of transaction, and its commit does not depend on their results.
+// Unless transaction buffers its writes, the first result stays true of its view if that moves
+// (W10).
 Result<bool> has_snapshot_entry(Transaction& transaction, TreeId tree, std::string_view stored_key);
 Result<bool> has_snapshot_marker(Transaction& transaction, TreeId tree, std::string_view key);
 

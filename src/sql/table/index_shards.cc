@@ -37,7 +37,7 @@ bool is_buffering(const Transaction& transaction) {
 
 // Deletes key if it exists, and otherwise inserts it.
 Result<void> add_marker(StatementContext& context, TreeId tree, std::string_view key) {
-  get_sharded_trees(*context.transaction).add_tree(tree);
+  get_sharded_trees(*context.transaction).add_tree(*context.transaction, tree);
   const UniqueId stamp = context.generate_unique_id();
   std::string marker = make_shard_key(kFirstMarkerShard + context.writer_slot, key);
   return context.transaction->write_derived(tree, marker.append(stamp.data(), stamp.size()), "");
@@ -82,6 +82,16 @@ Result<bool> try_erase_own_entry(StatementContext& context, TreeId tree, std::st
   return try_erase_entry(transaction, tree, entry);
 }
 
+// Returns whether ShardCompactor could erase the entry of key before transaction commits, which
+// would fail a transaction that erases it too.
+Result<bool> may_lose_entry_to_compaction(StatementContext& context, TreeId tree,
+                                          std::string_view key) {
+  Transaction& transaction = *context.transaction;
+  return is_buffering(transaction) &&
+         !TRY(transaction.may_have_written(tree, make_shard_key(context.writer_slot, key))) &&
+         TRY(has_snapshot_marker(transaction, tree, key));
+}
+
 // Erases the entry of key in the shard of another writer, unless that writer may be using its leaf.
 // A transaction that deletes old rows thus writes no leaf of markers, on which it would lose if it
 // grew large.
@@ -117,7 +127,7 @@ class MergingCursor final : public Cursor {
         get_sharded_trees(transaction_).suspend_markers(tree_);
       // Entries are passed only now, so that a scan that stops has read no later ones.
       for (ShardCursor& shard : std::span(shards_).first(current_count_)) {
-        if (!shard.has_markers) TRY(shard.advance());
+        if (!shard.has_markers) TRY(shard.advance(range_));
       }
       std::erase_if(shards_, [](const ShardCursor& shard) { return !shard.cursor; });
       select_next_key();
@@ -131,9 +141,12 @@ class MergingCursor final : public Cursor {
 
  private:
   struct ShardCursor {
-    Result<void> advance() {
-      if (!TRY(cursor->advance())) cursor.reset();
-      key = cursor ? get_logical_key(cursor->get_key()) : std::string_view();
+    Result<void> advance(const KeyRange& range) {
+      // If range begins just after a key, the stamps put the markers of that key into it.
+      do {
+        if (!TRY(cursor->advance())) cursor.reset();
+        key = cursor ? get_logical_key(cursor->get_key()) : std::string_view();
+      } while (has_markers && cursor && key < range.begin);
       return {};
     }
 
@@ -144,12 +157,12 @@ class MergingCursor final : public Cursor {
   };
 
   Result<void> open_shards() {
-    get_sharded_trees(transaction_).add_tree(tree_);
+    get_sharded_trees(transaction_).add_tree(transaction_, tree_);
     for (Shard number = 0; number < kShardCount; ++number) {
       ShardCursor shard{
           .cursor = transaction_.scan(tree_, make_shard_range(number, range_), direction_, mode_),
           .has_markers = number >= kFirstMarkerShard};
-      TRY(shard.advance());
+      TRY(shard.advance(range_));
       if (shard.cursor) shards_.push_back(std::move(shard));
     }
     return {};
@@ -174,7 +187,7 @@ class MergingCursor final : public Cursor {
     for (ShardCursor& shard : std::span(shards_).first(current_count_)) {
       if (!shard.has_markers) ++count;
       for (; shard.has_markers && shard.cursor && shard.key == key_; ++count) {
-        TRY(shard.advance());
+        TRY(shard.advance(range_));
       }
     }
     return count;
@@ -256,10 +269,14 @@ Result<bool> insert_index_entry(StatementContext& context, const IndexSchema& in
 Result<void> delete_index_entry(StatementContext& context, const IndexSchema& index,
                                 std::string_view key) {
   Transaction& transaction = *context.transaction;
-  if (!index.is_sharded || 1 + key.size() + kMarkerStampBytes > kMaxKeyBytes ||
-      is_bulk_transaction(transaction) ||
-      get_sharded_trees(transaction).are_markers_suspended(index.tree)) {
+  if (!index.is_sharded || 1 + key.size() + kMarkerStampBytes > kMaxKeyBytes) {
     return erase_index_entry(context, index, key);
+  }
+  if (is_bulk_transaction(transaction) ||
+      get_sharded_trees(transaction).are_markers_suspended(index.tree)) {
+    return TRY(may_lose_entry_to_compaction(context, index.tree, key))
+               ? add_marker(context, index.tree, key)
+               : erase_index_entry(context, index, key);
   }
   if (TRY(try_erase_own_entry(context, index.tree, key))) return {};
   if (TRY(try_erase_old_entry(context, index.tree, key))) return {};

@@ -32,6 +32,10 @@ Result<std::vector<std::string>> list_stored_keys(Runner& runner, TreeId tree, K
       transaction->scan(tree, std::move(range), ScanDirection::kForward, ReadMode::kUntracked);
   std::vector<std::string> keys;
   while (keys.size() < max_count && TRY(cursor->advance())) {
+    if (!cursor->get_value().empty() || cursor->get_key().size() <= 1 + kMarkerStampBytes) {
+      return make_error(ErrorCode::kDataCorrupted, "tree {:x} has an entry that is no marker",
+                        static_cast<std::uint64_t>(tree));
+    }
     keys.emplace_back(cursor->get_key());
   }
   return keys;

@@ -352,6 +352,8 @@ void RowPlacer::record_first_changed_leaf() {
   for (const KeyRead& read : transaction_.get_reads()) {
     const bool is_lost_search = read.mode == ReadMode::kSkipping && transaction_.has_stale_search();
     if (!is_checked(read) && !is_lost_search) continue;
+    // The newer versions of a private tree are the transaction's own spills.
+    if (transaction_.get_pages().has_allocated(read.tree)) continue;
     for (const PageRead& leaf : read.leaves) {
       if (writer_.get_reader().find_newest_version(leaf.page) > leaf.version) {
         record_conflict(read.tree, leaf.page, is_lost_search ? &read : nullptr);
@@ -402,6 +404,8 @@ void RowPlacer::report_lost_leaves() {
   absl::btree_map<std::pair<TreeId, PageId>, std::vector<std::string_view>> keys_by_leaf;
   for (const KeyRead& read : transaction_.get_reads()) {
     if (read.on_leaf_conflict != kFail || read.kind == KeyRead::Kind::kRange) continue;
+    // F3: a contention split must not reach a private tree.
+    if (transaction_.get_pages().has_allocated(read.tree)) continue;
     const auto* const write = transaction_.get_writes().find_write(read.tree, read.range.begin);
     for (const PageRead& leaf : read.leaves) {
       // No split separates the consumers of a queue, which erase the same row.

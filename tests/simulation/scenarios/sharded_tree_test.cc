@@ -16,7 +16,7 @@ class ShardedTreeTest : public RunnerScenario {
   static Result<void> store_keys(TransactionRunner& runner,
                                  const std::vector<std::string>& stored_keys) {
     return runner.run_one_shot({}, [&](Transaction& transaction) -> Result<void> {
-      get_sharded_trees(transaction).add_tree(get_tree(0));
+      get_sharded_trees(transaction).add_tree(transaction, get_tree(0));
       for (const std::string& stored_key : stored_keys) {
         TRY(transaction.put(get_tree(0), stored_key, ""));
       }
@@ -54,6 +54,21 @@ TEST_F(ShardedTreeTest, CompactionLeavesOneEntryOfEachOddKey) {
     EXPECT_TRUE(TRY(transaction->contains(get_tree(0), make_shard_key(get_slot(kWriterA), "b"),
                                           ReadMode::kSnapshot)));
     return {};
+  });
+}
+
+TEST_F(ShardedTreeTest, ViewDoesNotMovePastAnEntryThatWasFoundAbsent) {
+  run_script([](TransactionRunner& runner) {
+    const std::string entry = make_shard_key(get_slot(kWriterA), "a");
+    bool is_stored = false;
+    const auto search_twice = [&](Transaction& transaction) -> Result<void> {
+      const bool had_entry = TRY(has_snapshot_entry(transaction, get_tree(0), entry));
+      if (!std::exchange(is_stored, true)) TRY(store_keys(*runner.create_nested_runner(), {entry}));
+      TRY(runner.confirm_reads(transaction));
+      EXPECT_EQ(TRY(has_snapshot_entry(transaction, get_tree(0), entry)), had_entry);
+      return {};
+    };
+    return runner.run_one_shot({.requires_current_data = true}, search_twice);
   });
 }
 
