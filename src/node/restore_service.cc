@@ -76,10 +76,11 @@ class RestoreService final : public NodeService, private MessageReceiver {
   Result<BackupReply> serve_backup(const BackupRequest& request) override {
     const auto* const read = std::get_if<RestoredPageRequest>(&request);
     if (read == nullptr || !are_logs_closed_) return NodeService::serve_backup(request);
-    MaterializedPage page = TRY(wait_for_completion<MaterializedPage>([&](auto completion) {
-      database_.read_page(read->page, database_.get_checkpoint().closed_snapshot, "",
-                          std::move(completion));
-    }));
+    MaterializedPage page =
+        TRY(wait_for_completion<MaterializedPage>([&](auto completion) {
+              database_.read_page(read->page, database_.get_checkpoint().closed_snapshot, "",
+                                  std::move(completion));
+            }).and_then(require_complete_page));
     return RestoredPageReply{page.version, std::move(page.image)};
   }
 

@@ -351,7 +351,9 @@ void SegmentReplica::read_page(NodeId requester, const PageRequest& request, std
     --running_read_count_;
     PageReply reply{.nonce = nonce};
     if (page) {
-      reply = {nonce, PageReplyStatus::kFound, page->version, page->origin, page->image};
+      // A writer needs the version and the links of a partial page to free it.
+      const auto status = page->is_partial ? PageReplyStatus::kDamaged : PageReplyStatus::kFound;
+      reply = {nonce, status, page->version, page->origin, page->image};
     } else if (page.error()->code == ErrorCode::kSnapshotTooOld) {
       reply.status = PageReplyStatus::kSnapshotTooOld;
     } else if (page.error()->code == ErrorCode::kDataCorrupted) {

@@ -5,6 +5,7 @@
 namespace quorate {
 
 // The trees that this layer keeps for itself. Their ids are above those of get_system_tree.
+// Add each new id to reserved_pages.cc.
 
 // Maps a serial number to the root of a dropped tree.
 inline constexpr TreeId kDroppedTreeListTree{(std::uint64_t{1} << 32U) + 1};
@@ -27,7 +28,6 @@ inline constexpr TreeId kBarrierTree = get_system_tree(2);
 // See lock_table.h. The lock trees have consecutive ids.
 inline constexpr TreeId kFirstLockTree{(std::uint64_t{1} << 32U) + 1024};
 inline constexpr std::uint64_t kLockTreeCount = 64;
-// Release 0.3.0 may have left entries in the 4,096 trees before the next ones.
 // See lock_guards.h.
 inline constexpr TreeId kFirstLockGuardTree{(std::uint64_t{1} << 32U) + 8192};
 inline constexpr std::uint64_t kLockGuardTreeCount = 4096;

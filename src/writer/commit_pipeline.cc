@@ -58,13 +58,9 @@ std::optional<AbortReason> CommitPipeline::validate_write_set(const WriteSet& wr
         std::ranges::count(write_set.altered_trees, access.tree) == 0) {
       return AbortReason{.cause = AbortCause::kSchemaChanged};
     }
-    // The replicas may have forgotten the versions of a spilled page (V3).
-    const CommittedPage* const spilled =
-        access.is_private ? cache_.find_version(access.page) : nullptr;
-    if (spilled != nullptr && spilled->version > access.base_version) {
-      return AbortReason{.page = access.page, .conflicting_slot = spilled->origin.slot};
-    }
-    if (access.is_private) continue;
+    // A spilled page is checked like any other, because the replicas forget its versions (V3).
+    const bool is_new = access.is_private && access.base_version == 0;
+    if (is_new && cache_.find_version(access.page) == nullptr) continue;
     if (const auto* const write = undecided_.find_newest_write(access.page)) {
       if (write->page->base_version + 1 == access.base_version) {
         CHECK(!write->attempt->is_voting() ||

@@ -220,6 +220,16 @@ void PageCache::finish_load(PageId page, std::optional<CommittedPage> loaded) {
   update_bytes(entry);
 }
 
+void PageCache::finish_partial_load(PageId page, const CommittedPage& partial_page) {
+  const auto load = loads_.extract(page);
+  if (!load.mapped().empty() || find_version(page) != nullptr) return;
+  const auto shard = entries_.latch_shard(page);
+  PageEntry& entry = (*shard)[page];
+  entry.newest = {.version = partial_page.version, .origin = partial_page.origin};
+  entry.has_version = true;
+  ++entry.pin_count;
+}
+
 void PageCache::clear() {
   ++generation_;
   entries_.erase_if([this](PageId page, PageEntry& entry) {

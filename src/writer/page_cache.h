@@ -78,6 +78,9 @@ class PageCache {
   // the page as of begin_load, and caches the result (S6). Without `loaded` it gives up.
   void begin_load(PageId page) { loads_.try_emplace(page); }
   void finish_load(PageId page, std::optional<CommittedPage> loaded);
+  // Ends the load of a page whose redo does not apply. Pins the version of partial_page until
+  // clear, without its image, so that a transaction which frees the page can be validated.
+  void finish_partial_load(PageId page, const CommittedPage& partial_page);
 
   // Also abandons the loads.
   void clear();

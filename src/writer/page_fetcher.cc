@@ -85,8 +85,11 @@ void PageFetcher::handle(NodeId sender, const PageReply& reply) {
   if (request == requests_.end()) return;
   Request& state = request->second;
   PageRef image = create_empty_page();
-  const bool is_damaged =
-      reply.status == PageReplyStatus::kDamaged || !apply_redo(make_exclusive(image), reply.image);
+  const bool is_valid_image = apply_redo(make_exclusive(image), reply.image).has_value();
+  const bool is_damaged = reply.status == PageReplyStatus::kDamaged || !is_valid_image;
+  if (reply.status == PageReplyStatus::kDamaged && reply.version > 0 && is_valid_image) {
+    state.fetch->partial_page = CommittedPage{image, reply.version, reply.origin};
+  }
   state.has_damaged_replica |= is_damaged;
   bool is_found = reply.status == PageReplyStatus::kFound && !is_damaged;
   // An allocated page is seldom read before it is written, so a replica may have lost it (D5).
@@ -117,7 +120,11 @@ void PageFetcher::finish(Requests::iterator request, Result<CommittedPage> resul
   requests_.erase(request);
   if (const auto load = loads_.find(page); load != loads_.end() && load->second == fetch) {
     loads_.erase(load);
-    cache_.finish_load(page, result ? std::optional(*result) : std::nullopt);
+    if (!result && fetch->partial_page) {
+      cache_.finish_partial_load(page, *fetch->partial_page);
+    } else {
+      cache_.finish_load(page, result ? std::optional(*result) : std::nullopt);
+    }
   }
   fetch->result = std::move(result);
   fetch->on_result.notify_all();

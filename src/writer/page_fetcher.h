@@ -15,6 +15,9 @@ namespace quorate {
 struct PageFetch {
   // Set when the fetch ends. kSnapshotTooOld, kDataCorrupted and kUnavailable are the failures.
   std::optional<Result<CommittedPage>> result;
+  // Set if a replica has the page with redo that does not apply: its version, and an image that
+  // lacks that redo and all later redo.
+  std::optional<CommittedPage> partial_page;
   WaitList on_result;
 };
 

@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <vector>
+
 #include "runtime/monitor.h"
 #include "writer/page_cache.h"
 
@@ -17,13 +19,23 @@ class PagePins {
       : monitor_(other.monitor_),
         cache_(other.cache_),
         generation_(other.generation_),
-        pages_(std::exchange(other.pages_, {})) {}
+        pages_(std::exchange(other.pages_, {})),
+        failed_pages_(std::move(other.failed_pages_)) {}
   PagePins& operator=(PagePins&&) = delete;
   ~PagePins() { release_pages(); }
 
-  void pin_page(PageId page) {
-    if (cache_.pin(page, generation_)) pages_.push_back(page);
+  // Returns false if the cache has no committed version of page.
+  bool try_pin_page(PageId page) {
+    if (!cache_.pin(page, generation_)) return false;
+    pages_.push_back(page);
+    return true;
   }
+
+  // Like try_pin_page, but leaves a failure to the caller of take_failed_pages.
+  void pin_page(PageId page) {
+    if (!try_pin_page(page)) failed_pages_.push_back(page);
+  }
+  [[nodiscard]] std::vector<PageId> take_failed_pages() { return std::exchange(failed_pages_, {}); }
 
   // Pins end when the cache is cleared.
   [[nodiscard]] bool has_pages() const {
@@ -47,6 +59,7 @@ class PagePins {
   PageCache& cache_;
   std::uint64_t generation_;
   absl::InlinedVector<PageId, 4> pages_;
+  std::vector<PageId> failed_pages_;
 };
 
 }  // namespace quorate

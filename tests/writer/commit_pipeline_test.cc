@@ -132,6 +132,23 @@ TEST_F(CommitPipelineTest, WriteSetMustFollowTheUndecidedVersion) {
   EXPECT_TRUE(submit_write(1, first)->is_voting());
 }
 
+TEST_F(CommitPipelineTest, SpilledPageNeedsAKnownVersionWithoutAnUndecidedWrite) {
+  const auto submit_private_write = [&](PageId page, PageVersion base_version) {
+    WriteSet write_set{.start = start_};
+    write_set.pages.push_back({.page = page,
+                               .tree = page,
+                               .base_version = base_version,
+                               .is_private = true,
+                               .image = create_empty_page()});
+    return pipeline_.try_submit(std::make_shared<Attempt>(std::move(write_set)));
+  };
+  EXPECT_TRUE(submit_private_write(PageId{2}, /*base_version=*/0)->is_voting());
+  EXPECT_TRUE(submit_private_write(PageId{3}, /*base_version=*/1)->is_aborted());
+  ASSERT_TRUE(apply_foreign_write());
+  EXPECT_TRUE(submit_write(1)->is_voting());
+  EXPECT_TRUE(submit_private_write(kPage, /*base_version=*/1)->is_aborted());
+}
+
 TEST_F(CommitPipelineTest, AcceptedAttemptWaitsForItsPredecessorAndAbortsWithIt) {
   const AttemptRef first = submit_write(0);
   const AttemptRef second = submit_write(1, first);

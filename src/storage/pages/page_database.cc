@@ -524,7 +524,7 @@ void PageDatabase::read_page(PageId page, const Snapshot& snapshot, std::string 
   auto read = [=, cache = directory_cache_,
                buffered = std::move(buffered)](KeyValueStore::Reader& reader) -> Result<Outcome> {
     const auto history = TRY(read_checked_history(reader, *cache, page, buffered, snapshot));
-    return history ? Outcome(materialize_page(*history, snapshot)) : Outcome();
+    return history ? Outcome(materialize_partial_page(*history, snapshot)) : Outcome();
   };
   auto finish = [this, page](Outcome outcome) -> Result<MaterializedPage> {
     if (!outcome) {
@@ -532,9 +532,11 @@ void PageDatabase::read_page(PageId page, const Snapshot& snapshot, std::string 
       return make_damage_error(page);
     }
     // Every replica may have the same redo, so this is not damage until a peer has the page (D4).
-    if (!*outcome && outcome->error()->code == ErrorCode::kDataCorrupted &&
-        std::exchange(last_invalid_page_, page) != page) {
-      spdlog::error("cannot build page {:x}: {}", fmt::underlying(page), outcome->error()->message);
+    const bool is_invalid =
+        *outcome ? (*outcome)->is_partial : outcome->error()->code == ErrorCode::kDataCorrupted;
+    if (is_invalid && std::exchange(last_invalid_page_, page) != page) {
+      spdlog::error("cannot build page {:x}: {}", fmt::underlying(page),
+                    outcome->and_then(require_complete_page).error()->message);
     }
     return std::move(*outcome);
   };

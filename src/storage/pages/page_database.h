@@ -76,7 +76,7 @@ class PageDatabase {
                        Completion<std::optional<PageId>> completion);
 
   // Returns the page as of a closed snapshot, whose records are all stored or in the history
-  // `buffered`. Fails with kDataCorrupted if the page is damaged or its redo does not apply.
+  // `buffered`. Fails with kDataCorrupted if the page is damaged. The result can be partial.
   void read_page(PageId page, const Snapshot& snapshot, std::string buffered,
                  Completion<MaterializedPage> completion);
 

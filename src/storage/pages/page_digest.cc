@@ -35,7 +35,7 @@ Result<DigestReply> digest_pages(const PageScan& scan, const Snapshot& snapshot)
 }  // namespace
 
 std::uint64_t compute_page_hash(PageId id, const MaterializedPage& page) {
-  const std::string encoding = encode(page);
+  const std::string encoding = encode(page.version) + encode(page.origin) + encode(page.image);
   return XXH3_64bits_withSeed(encoding.data(), encoding.size(), static_cast<std::uint64_t>(id));
 }
 

@@ -70,7 +70,22 @@ Chain find_chain(Revisions revisions, const Snapshot& snapshot) {
   return chain;
 }
 
-Result<MaterializedPage> build_page(Revisions revisions, Chain chain) {
+bool starts_with_format(std::string_view redo) {
+  PageOperation operation;
+  return Decoder(redo).read(operation) && std::holds_alternative<FormatPage>(operation);
+}
+
+// After redo that does not apply, continues at the next revision that formats the page, because
+// that one depends on no earlier version. Fails if there is none.
+Result<void> apply_revisions(Page& page, Revisions revisions) {
+  Result<void> result;
+  for (const PageRevision& revision : revisions) {
+    if (result || starts_with_format(revision.redo)) result = apply_redo(page, revision.redo);
+  }
+  return result;
+}
+
+MaterializedPage build_page(Revisions revisions, Chain chain) {
   MaterializedPage result{.version = chain.version};
   if (chain.end > 0) result.origin = revisions[chain.end - 1].origin;
   if (chain.end == chain.begin + 1) {
@@ -78,9 +93,8 @@ Result<MaterializedPage> build_page(Revisions revisions, Chain chain) {
     return result;
   }
   Page page;
-  for (const PageRevision& revision : revisions.subspan(chain.begin, chain.end - chain.begin)) {
-    TRY(apply_redo(page, revision.redo));
-  }
+  result.is_partial =
+      !apply_revisions(page, revisions.subspan(chain.begin, chain.end - chain.begin));
   result.image = encode_page_image(page);
   return result;
 }
@@ -147,9 +161,8 @@ class IncrementalPageBuilder {
       if (revisions_[begin].version != previous + 1 || is_stub(revisions_[begin])) return nullptr;
       if (begin == applied_count_) break;
     }
-    for (applied_count_ = begin; applied_count_ < revision_count; ++applied_count_) {
-      TRY(apply_redo(page_, revisions_[applied_count_].redo));
-    }
+    TRY(apply_revisions(page_, revisions_.first(revision_count).subspan(begin)));
+    applied_count_ = revision_count;
     return &page_;
   }
 
@@ -166,7 +179,8 @@ Result<std::string> try_compact(std::span<const std::string_view> histories,
   const Chain base = find_chain(revisions, retained.horizon);
   std::string history;
   if (base.end > 0) {
-    append_image(revisions[base.end - 1], TRY(build_page(revisions, base)).image, history);
+    const MaterializedPage page = TRY(require_complete_page(build_page(revisions, base)));
+    append_image(revisions[base.end - 1], page.image, history);
   }
   std::size_t next_index = base.end;
   std::optional<IncrementalPageBuilder> builder;
@@ -212,7 +226,18 @@ std::span<const std::string_view> find_replacement(std::span<const std::string_v
 
 }  // namespace
 
+Result<MaterializedPage> require_complete_page(MaterializedPage page) {
+  if (!page.is_partial) return page;
+  return make_error(ErrorCode::kDataCorrupted, "invalid redo operation in version {} or earlier",
+                    page.version);
+}
+
 Result<MaterializedPage> materialize_page(std::string_view history, const Snapshot& snapshot) {
+  return materialize_partial_page(history, snapshot).and_then(require_complete_page);
+}
+
+Result<MaterializedPage> materialize_partial_page(std::string_view history,
+                                                  const Snapshot& snapshot) {
   const std::vector<PageRevision> revisions = TRY(decode_revisions({&history, 1}));
   const Chain chain = find_chain(revisions, snapshot);
   // A later image may have replaced the snapshot's version, unless the chain's successor is still

@@ -29,6 +29,8 @@ struct MaterializedPage {
   EntryId origin;
   // See encode_page_image.
   std::string image;
+  // The redo of a version does not apply, and image has only the changes before that redo.
+  bool is_partial = false;
 };
 
 // Calls visit with each revision, in stored order. Returns false at one that does not decode.
@@ -45,6 +47,13 @@ bool for_each_revision(std::string_view history, Visitor visit) {
 // Returns the page as of a closed snapshot. Requires a history that covers every entry of snapshot.
 // Fails with kSnapshotTooOld if that version has been collected (S7), or with kDataCorrupted.
 Result<MaterializedPage> materialize_page(std::string_view history, const Snapshot& snapshot);
+
+// Like materialize_page, but sets is_partial instead of failing if redo does not apply.
+Result<MaterializedPage> materialize_partial_page(std::string_view history,
+                                                  const Snapshot& snapshot);
+
+// Fails with kDataCorrupted if page.is_partial.
+Result<MaterializedPage> require_complete_page(MaterializedPage page);
 
 // Combines histories. If their base is among them, it replaces the revisions up to the horizon by
 // one image, and likewise each long series of revisions between two retained snapshots. Leaves

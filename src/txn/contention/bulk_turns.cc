@@ -7,9 +7,6 @@
 namespace quorate {
 namespace {
 
-constexpr PageId kFirstTurnPage{(std::uint64_t{1} << 32U) + 2048};
-constexpr std::uint64_t kTurnPageCount = 1021;
-
 constexpr std::size_t kMinBulkWriteCount = 64;
 constexpr std::size_t kMinBulkLeafCount = 8;
 constexpr std::uint32_t kMinTurnCount = 32;

@@ -12,6 +12,9 @@
 
 namespace quorate {
 
+inline constexpr PageId kFirstTurnPage{(std::uint64_t{1} << 32U) + 2048};
+inline constexpr std::uint64_t kTurnPageCount = 1021;
+
 bool is_turn_page(PageId page);
 
 // Returns whether write_count writes to leaf_count existing leaves of a tree are a bulk placement.

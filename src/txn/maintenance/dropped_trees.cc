@@ -29,7 +29,7 @@ Result<bool> free_listed_pages(PageTransaction& transaction, TreeId list,
     for (std::size_t count = 0; count < max_page_count && progress.next_page != PageId::kNone;
          ++count) {
       PROBE("txn.freed_dropped_page");
-      PageHandle page = TRY(source.read_page(progress.next_page));
+      PageHandle page = TRY(transaction.read_unreachable_page(progress.next_page));
       const Page& image = *page.image;
       if (progress.next_level == PageId::kNone && !image.is_leaf() && image.get_entry_count() > 0) {
         progress.next_level = TRY(get_child(image, 0));

@@ -1,6 +1,7 @@
 #include "txn/pages/page_spiller.h"
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 
 #include "base/probe.h"
@@ -92,11 +93,17 @@ Result<void> PageSpiller::spill_pages(PageSource& source,
                                       absl::FunctionRef<bool(PageId)> is_selected) {
   // A rollback makes the pages allocated since the last savepoint unreachable, but restores others.
   const std::uint64_t generation = buffer_.get_savepoint_generation();
-  std::vector<PageAccess> pages = buffer_.take_pages([&](PageId page) {
+  const auto is_taken = [&](PageId page) {
     const auto allocation = allocations_.find(page);
     return allocation != allocations_.end() && allocation->second.generation >= generation &&
            !allocation->second.is_commit_marker && is_selected(page);
-  });
+  };
+  // This precedes take_pages, so that an interrupted load loses no page.
+  std::vector<PageId> spilled_pages = buffer_.list_spilled_pages();
+  std::erase_if(spilled_pages, std::not_fn(is_taken));
+  PagePins pins = writer_.get_reader().create_pins(view_.get_start_state());
+  TRY(view_.load_and_pin_pages(spilled_pages, pins));
+  std::vector<PageAccess> pages = buffer_.take_pages(is_taken);
   filled_leaves_.clear();
   has_spilled_ = true;
   Result<void> result = register_pages(source, pages);

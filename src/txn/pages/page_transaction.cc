@@ -1,5 +1,6 @@
 #include "txn/pages/page_transaction.h"
 
+#include "base/probe.h"
 #include "btree/range_estimate.h"
 #include "btree/search.h"
 #include "btree/sorted_update.h"
@@ -407,6 +408,15 @@ Result<void> PageTransaction::restructure(TreeId tree,
   return finish_write();
 }
 
+Result<PageHandle> PageTransaction::read_unreachable_page(PageId page) {
+  Result<PageHandle> handle = read_page(page);
+  if (handle || handle.error()->code != ErrorCode::kDataCorrupted) return handle;
+  std::optional<PageHandle> partial_page = TRY(view_.read_partial_page(page));
+  if (!partial_page) return handle;
+  PROBE("txn.freed_partial_page");
+  return std::move(*partial_page);
+}
+
 void PageTransaction::observe_leaf(TreeId tree, const PageHandle& leaf, ReadMode mode) {
   if (mode == ReadMode::kUntracked) return;
   const LeafRead read{tree, leaf.id, leaf.version, leaf.image->get_right_sibling()};
@@ -529,6 +539,15 @@ void PageTransaction::report_underfull_leaf(TreeId tree, PageId leaf, std::strin
 
 // --- Preparing the attempt ---
 
+// A short one-shot execution does not need this, because its repetition finds the pages cached.
+Result<void> PageTransaction::pin_remaining_pages() {
+  std::vector<PageId> pages = pins_.take_failed_pages();
+  std::erase_if(pages, [&](PageId page) { return buffer_.find_access(page) == nullptr; });
+  if (spiller_.has_spilled())
+    std::ranges::copy(buffer_.list_spilled_pages(), std::back_inserter(pages));
+  return view_.load_and_pin_pages(pages, pins_);
+}
+
 Result<PreparedAttempt> PageTransaction::prepare_attempt() {
   CHECK(deferred_.is_empty());
   std::shared_ptr<const FeedState::LaneLease> lane;
@@ -539,6 +558,7 @@ Result<PreparedAttempt> PageTransaction::prepare_attempt() {
     TRY(fiber_.wait_until_available());
   // A failure shows in has_lost_pages.
   static_cast<void>(spiller_.wait_for_spill());
+  if ((is_long() || observer_ != nullptr) && !spiller_.has_lost_pages()) TRY(pin_remaining_pages());
   PreparedAttempt prepared{.attempt = std::make_shared<Attempt>(),
                            .pins = std::move(pins_),
                            .splits = buffer_.get_splits(),

@@ -166,6 +166,10 @@ class PageTransaction final : public Transaction, private PageSource {
   // Runs a B-link tree algorithm on tree.
   Result<void> restructure(TreeId tree, absl::FunctionRef<Result<void>(PageSource&)> change);
 
+  // Within restructure, reads a page in order to free it. If its redo does not apply, the image is
+  // partial, and its links may be outdated.
+  Result<PageHandle> read_unreachable_page(PageId page);
+
   // These three are for pages outside any search tree, on which no result depends. An edit counts
   // neither as a read of the snapshot nor towards a spill.
   Result<PageHandle> read_newest_page(PageId page);
@@ -249,7 +253,7 @@ class PageTransaction final : public Transaction, private PageSource {
   [[nodiscard]] bool is_long() const { return has_yielded_ || spiller_.has_spilled(); }
 
   // Ends the execution. If is_long, the writer's lock must be held from this call until the result
-  // is submitted. Fails with kProgramLimitExceeded or kUnavailable.
+  // is submitted. Fails with kProgramLimitExceeded or kUnavailable, or like the read of a page.
   Result<PreparedAttempt> prepare_attempt();
 
  private:
@@ -286,6 +290,7 @@ class PageTransaction final : public Transaction, private PageSource {
   Result<bool> has_named_lock(std::uint32_t relation_id, std::string_view key);
   Result<void> finish_write();
   void finish_rollback();
+  Result<void> pin_remaining_pages();
   void observe_leaf(TreeId tree, const PageHandle& leaf, ReadMode mode);
   // Returns the leaf afterwards. Requires observe_leaf with kExclusive.
   PageRef lock_entry(EntryPosition position);

@@ -12,6 +12,7 @@ namespace {
 constexpr std::size_t kMaxOldPageCount = 128;
 // Further predecessors are whole attempts, so that a long scan searches a short list.
 constexpr std::size_t kMaxPagePredecessorCount = 64;
+constexpr std::size_t kPinnedPagesPerPrefetch = 128;
 
 PageHandle make_handle(PageId id, CommittedPage page) {
   return {.id = id, .version = page.version, .image = std::move(page.image), .is_committed = true};
@@ -244,6 +245,39 @@ Result<PageHandle> ReadView::read_newest_page(PageId page) {
     TRY(fiber_.wait_until_available());
     TRY(wait_for_page(reader_.try_load_page(page)));
   }
+}
+
+Result<std::optional<PageHandle>> ReadView::read_partial_page(PageId page) {
+  const MonitorScope lock = reader_.acquire_lock();
+  TRY(fiber_.wait_until_available());
+  const std::shared_ptr<PageFetch> load = reader_.try_load_page(page);
+  if (wait_for_page(load) || !load->partial_page) return std::nullopt;
+  return make_handle(page, *load->partial_page);
+}
+
+Result<void> ReadView::load_and_pin_pages(std::span<const PageId> pages, PagePins& pins) {
+  if (pages.empty()) return {};
+  const MonitorScope lock = reader_.acquire_lock();
+  std::vector<PageId> unknown_pages;
+  std::ranges::copy_if(pages, std::back_inserter(unknown_pages), [&](PageId page) {
+    return !pins.try_pin_page(page) && !reader_.find_newest_version(page);
+  });
+  for (std::size_t index = 0; index < unknown_pages.size(); ++index) {
+    // After a recovery, the validation fails whatever the versions are.
+    if (reader_.get_recovery_count() != start_.state->start.recovery_count) break;
+    if (index % kPinnedPagesPerPrefetch == 0) {
+      const auto rest = std::span(unknown_pages).subspan(index);
+      reader_.prefetch_pages(rest.first(std::min(rest.size(), kPinnedPagesPerPrefetch)));
+    }
+    PROBE("txn.loaded_page_for_validation");
+    // The load uses the writer's applied snapshot, which storage may not retain after a pause.
+    if (Result<PageHandle> page = read_newest_page(unknown_pages[index]); !page) {
+      if (page.error()->code == ErrorCode::kSnapshotTooOld) break;
+      return Failure(std::move(page.error()));
+    }
+    pins.pin_page(unknown_pages[index]);
+  }
+  return {};
 }
 
 Result<CommittedPage> ReadView::wait_for_page(const std::shared_ptr<PageFetch>& fetch) {

@@ -122,6 +122,14 @@ class ReadView final : public TreeReader {
   // Returns the newest committed version, whatever the snapshot.
   Result<PageHandle> read_newest_page(PageId page);
 
+  // Returns the newest version of a page whose redo does not apply, with a partial image (see
+  // PageFetch). Returns nothing for any other page.
+  Result<std::optional<PageHandle>> read_partial_page(PageId page);
+
+  // Adds pages to pins, and first loads those whose newest version is unknown, so that their
+  // validation (W1) does not depend on the contents of the cache.
+  Result<void> load_and_pin_pages(std::span<const PageId> pages, PagePins& pins);
+
   // Returns the failure with which the execution must end.
   Failure request_restart();
   [[nodiscard]] bool needs_restart() const { return needs_restart_; }

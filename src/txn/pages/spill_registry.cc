@@ -16,17 +16,33 @@ namespace {
 constexpr std::size_t kPagesPerEntry = 256;
 // A load adds several entries per round trip, so the list would grow if a commit removed only one.
 constexpr std::size_t kMaxRemovedEntryCount = 64;
-
-Result<void> free_pages(PageSource& source, std::span<const PageId> pages) {
-  source.prefetch_pages(pages);
-  for (const PageId page : pages) {
-    PROBE("txn.freed_spilled_page");
-    free_page(source, TRY(source.read_page(page)));
-  }
-  return {};
-}
 // A slow replica must not stop large transactions. If this is not enough, it gets a gap.
 constexpr std::uint64_t kMaxLagWaitTicks = 50;
+
+Result<void> free_pages(PageTransaction& transaction, TreeId list, std::span<const PageId> pages) {
+  return transaction.restructure(list, [&](PageSource& source) -> Result<void> {
+    source.prefetch_pages(pages);
+    for (const PageId page : pages) {
+      PROBE("txn.freed_spilled_page");
+      free_page(source, TRY(transaction.read_unreachable_page(page)));
+    }
+    return {};
+  });
+}
+
+// Release 0.3.0 stored its key markers in the same trees. Their keys are shorter.
+bool is_spill_key(std::string_view key) {
+  return key.size() == make_spill_key(PageId::kNone, PageId::kNone).size();
+}
+
+Result<SpillEntry> decode_spill_entry(std::string_view key, std::string_view value) {
+  SpillEntry entry = TRY(decode<SpillEntry>(value));
+  if (entry.pages.empty() || key != make_spill_key(entry.commit_marker, entry.pages.front()) ||
+      entry.writer_epoch.slot >= kSlotCount) {
+    return make_error(ErrorCode::kDataCorrupted, "spill entry {} has an invalid value", key);
+  }
+  return entry;
+}
 
 }  // namespace
 
@@ -81,13 +97,15 @@ bool SpillRegistry::is_reclaimable(const SpillEntry& entry) const {
           applied.kind == EntryKind::kCloseMarker);
 }
 
-Result<std::optional<SpillEntry>> SpillRegistry::find_reclaimable_entry(Transaction& transaction,
-                                                                        TreeId tree) const {
+Result<std::optional<SpillRegistry::ListEntry>> SpillRegistry::find_reclaimable_entry(
+    Transaction& transaction, TreeId tree) const {
   for (KeyRange range;;) {
     const auto cursor = transaction.scan(tree, range, ScanDirection::kForward, ReadMode::kSnapshot);
     if (!TRY(cursor->advance())) return std::nullopt;
-    SpillEntry entry = TRY(decode<SpillEntry>(cursor->get_value()));
-    if (is_reclaimable(entry)) return entry;
+    std::string key(cursor->get_key());
+    if (!is_spill_key(key)) return ListEntry{.key = std::move(key)};
+    SpillEntry entry = TRY(decode_spill_entry(key, cursor->get_value()));
+    if (is_reclaimable(entry)) return ListEntry{std::move(key), std::move(entry)};
     range.begin = make_spill_key(get_next_page(entry.commit_marker), PageId::kNone);
   }
 }
@@ -113,14 +131,18 @@ Result<bool> SpillRegistry::reclaim_pages(PageTransaction& transaction, TreeId t
   std::size_t entry_count = 0;
   for (std::size_t freed_count = 0;
        freed_count < kPagesPerEntry && entry_count < kMaxRemovedEntryCount; ++entry_count) {
-    const std::optional<SpillEntry> entry = TRY(find_reclaimable_entry(transaction, tree));
-    if (!entry) break;
-    TRY(transaction.erase(tree, make_spill_key(entry->commit_marker, entry->pages.front())));
+    const std::optional<ListEntry> listed = TRY(find_reclaimable_entry(transaction, tree));
+    if (!listed) break;
+    TRY(transaction.erase(tree, listed->key));
+    const std::optional<SpillEntry>& entry = listed->spill;
+    if (!entry) {
+      PROBE("txn.erased_old_key_marker");
+      continue;
+    }
     // Validated, because the commit may be undecided or after the snapshot.
     if (TRY(transaction.get(entry->commit_marker, "", ReadMode::kValidated))) continue;
     freed_count += entry->pages.size();
-    TRY(transaction.restructure(
-        tree, [&](PageSource& source) { return free_pages(source, entry->pages); }));
+    TRY(free_pages(transaction, tree, entry->pages));
   }
   return entry_count > 0;
 }

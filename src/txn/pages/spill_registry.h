@@ -43,11 +43,17 @@ class SpillRegistry {
   Result<bool> reclaim_pages(PageTransaction& transaction);
 
  private:
+  struct ListEntry {
+    std::string key;
+    // Absent for a key marker of release 0.3.0, which is only erased.
+    std::optional<SpillEntry> spill;
+  };
+
   void wait_for_lagging_replicas() const;
   [[nodiscard]] WriterEpoch get_writer_epoch() const;
   [[nodiscard]] bool is_reclaimable(const SpillEntry& entry) const;
-  Result<std::optional<SpillEntry>> find_reclaimable_entry(Transaction& transaction,
-                                                           TreeId tree) const;
+  Result<std::optional<ListEntry>> find_reclaimable_entry(Transaction& transaction,
+                                                          TreeId tree) const;
   Result<bool> reclaim_pages(PageTransaction& transaction, TreeId tree);
 
   TransactionServices& services_;

@@ -167,6 +167,17 @@ absl::InlinedVector<std::pair<PageId, WriteBuffer::BufferedPage*>, 16> WriteBuff
   return pages;
 }
 
+std::vector<PageId> WriteBuffer::list_spilled_pages() {
+  const auto is_spilled = [](const PageAccess& access) {
+    return access.is_private && access.base_version > 0;
+  };
+  std::vector<PageId> ids;
+  for (const auto& [id, page] : list_pages(is_spilled)) {
+    ids.push_back(id);
+  }
+  return ids;
+}
+
 std::vector<PageAccess> WriteBuffer::take_pages(absl::FunctionRef<bool(PageId)> is_selected) {
   const auto is_taken = [&](const PageAccess& access) {
     return access.kind == RecordKind::kWrite && is_selected(access.page);

@@ -64,6 +64,9 @@ class WriteBuffer {
     return savepoints_.empty() ? first_generation_ : savepoints_.back().generation;
   }
 
+  // Returns the private pages that have been written again since their spill, in page order.
+  std::vector<PageId> list_spilled_pages();
+
   // Removes the written pages for which is_selected holds and returns them ready to commit.
   std::vector<PageAccess> take_pages(absl::FunctionRef<bool(PageId)> is_selected);
 

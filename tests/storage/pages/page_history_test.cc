@@ -50,6 +50,24 @@ TEST(PageHistoryTest, CompactionKeepsExactlyTheVersionsFromTheHorizonOn) {
   EXPECT_EQ(count_entries(history, 1).error()->code, ErrorCode::kSnapshotTooOld);
 }
 
+TEST(PageHistoryTest, InvalidRedoFailsEachVersionUntilThePageIsFormatted) {
+  const auto make_operation = [](PageVersion version, const PageOperation& operation) {
+    return encode(PageRevision{version, {.index = version}, false, encode(operation)});
+  };
+  const std::string history = make_revision(1) + make_operation(2, EraseEntry{.index = 9}) +
+                              make_operation(3, EraseEntry()) + make_operation(4, FormatPage());
+  for (const std::string& stored : {history, compact(history, 3)}) {
+    EXPECT_EQ(get_result_sqlstate(count_entries(stored, 3)), "XX001");
+    const MaterializedPage page = materialize_partial_page(stored, make_snapshot(3)).value();
+    EXPECT_TRUE(page.is_partial);
+    EXPECT_EQ(page.version, 3);
+    EXPECT_EQ(page.image,
+              encode(PageOperation(FormatPage())) + encode(PageOperation(InsertEntry{.key = "1"})));
+    EXPECT_EQ(count_entries(stored, 4).value(), 0);
+  }
+  EXPECT_EQ(count_entries(compact(history, 4), 3).error()->code, ErrorCode::kSnapshotTooOld);
+}
+
 TEST(PageHistoryTest, RevisionsWithoutTheirBaseSurviveCompaction) {
   const std::string later = compact(make_revision(2) + make_revision(3), 3);
   EXPECT_EQ(count_entries(make_revision(1) + later, 3).value(), 3);
