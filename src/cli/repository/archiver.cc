@@ -240,7 +240,8 @@ class Archiver {
   // Writes a log file if entries is set, and then the state, which commits it.
   Result<void> write_files(const ArchiveState& state, const std::optional<EntriesBySlot>& entries) {
     // Files that were copied into the directory leave the lock valid.
-    if (const auto stored = repository_.read_record<ArchiveState>(repository_.get_state_path());
+    if (const auto stored =
+            TRY(ignore_damage(repository_.read_record<ArchiveState>(repository_.get_state_path())));
         stored &&
         (stored->volume != state.volume || stored->end.file_count > state.end.file_count)) {
       return make_error(ErrorCode::kIoError, "another process has replaced {}",

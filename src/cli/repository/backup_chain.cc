@@ -19,7 +19,7 @@ Result<void> check_file_sizes(const Repository& repository, const Backup& backup
       TRY(repository.get_storage().list_directory(repository.get_backup_path(backup.number)));
   for (const auto& [range, file_bytes] : backup.manifest.files) {
     const std::filesystem::path path = repository.get_page_file_path(backup.number, range.first);
-    if (!sizes.contains(path.filename())) return make_file_error("open", path, ENOENT);
+    if (!sizes.contains(path.filename())) return make_missing_file_error(path);
     if (const std::uint64_t size = sizes.at(path.filename()); size != file_bytes) {
       return make_damaged_file_error(path,
                                      fmt::format("it has {} bytes, expected {}", size, file_bytes));
@@ -96,7 +96,7 @@ Result<VerifiedPageFile> verify_page_file(const Repository& repository, BackupNu
   const std::filesystem::path path = repository.get_page_file_path(backup, first_page);
   const PageFile file = TRY(repository.read_page_file(backup, start, first_page));
   const std::optional<std::uint64_t> size = TRY(repository.get_storage().find_file_size(path));
-  if (!size) return make_file_error("open", path, ENOENT);
+  if (!size) return make_missing_file_error(path);
   VerifiedPageFile verified{.entry = {file.range, *size}};
   for (const PageBlock& block : file.blocks) {
     const Result<void> result = verify_block(block, verified.origins);

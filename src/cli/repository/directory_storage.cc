@@ -72,7 +72,12 @@ class DirectoryStorage final : public RepositoryStorage {
  public:
   explicit DirectoryStorage(Path root) : root_(std::move(root)) {}
 
-  Result<std::string> read_file(const Path& path) override { return read_whole_file(path); }
+  Result<std::string> read_file(const Path& path) override {
+    int error_number = 0;
+    Result<FileDescriptor> file = open_file(path, O_RDONLY, &error_number);
+    if (!file && error_number == ENOENT) return make_missing_file_error(path);
+    return read_to_end(TRY(std::move(file)), path);
+  }
 
   Result<std::optional<std::uint64_t>> find_file_size(const Path& path) override {
     if (!TRY(probe_path(path))) return std::nullopt;
@@ -89,6 +94,12 @@ class DirectoryStorage final : public RepositoryStorage {
          entry.increment(error)) {
       std::error_code size_error;
       const std::uint64_t size = entry->file_size(size_error);
+      // Neither a subdirectory nor a file that was just removed has a size.
+      if (size_error && size_error != std::errc::is_a_directory &&
+          size_error != std::errc::not_supported &&
+          size_error != std::errc::no_such_file_or_directory) {
+        return make_file_error("list", entry->path(), size_error.value());
+      }
       listing[entry->path().filename()] = size_error ? 0 : size;
     }
     if (error && error.value() != ENOENT) return make_file_error("list", path, error.value());

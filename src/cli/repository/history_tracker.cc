@@ -12,10 +12,10 @@ constexpr auto kConfirmationTimeout = std::chrono::minutes(5);
 
 }  // namespace
 
-std::optional<LogHeaders> HistoryTracker::load_headers(const Repository& repository,
-                                                       std::uint64_t backup_id) {
-  const Result<BackupStart> record =
-      repository.read_record<BackupStart>(repository.get_history_path());
+Result<std::optional<LogHeaders>> HistoryTracker::load_headers(const Repository& repository,
+                                                               std::uint64_t backup_id) {
+  const std::optional<BackupStart> record =
+      TRY(ignore_damage(repository.read_record<BackupStart>(repository.get_history_path())));
   if (!record || record->backup_id != backup_id) return std::nullopt;
   return record->archive.last_headers;
 }

@@ -18,8 +18,8 @@ class HistoryTracker {
       : repository_(repository), lock_(lock), backup_id_(backup_id), headers_(headers) {}
 
   // Returns nothing if the file is missing, damaged or of another backup.
-  static std::optional<LogHeaders> load_headers(const Repository& repository,
-                                                std::uint64_t backup_id);
+  static Result<std::optional<LogHeaders>> load_headers(const Repository& repository,
+                                                        std::uint64_t backup_id);
 
   [[nodiscard]] LogHeaders get_headers() const;
   // The nodes that have reported headers must have confirmed get_headers().

@@ -138,9 +138,9 @@ Result<std::vector<UnixTime>> read_commit_times(const Repository& repository,
   return list_commit_times(TRY(file.entries.decompress_value()));
 }
 
-UnixTime find_last_commit_time(const Repository& repository, const ArchiveState& state) {
+Result<UnixTime> find_last_commit_time(const Repository& repository, const ArchiveState& state) {
   for (std::uint64_t count = state.end.file_count; count > 0; --count) {
-    const auto times = read_commit_times(repository, state.volume, count - 1);
+    const auto times = TRY(ignore_damage(read_commit_times(repository, state.volume, count - 1)));
     if (!times) break;
     if (!times->empty()) return std::ranges::max(*times);
   }

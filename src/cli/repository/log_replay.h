@@ -75,8 +75,8 @@ Result<std::vector<UnixTime>> read_commit_times(const Repository& repository,
                                                 const VolumeIdentity& volume,
                                                 std::uint64_t file_number);
 
-// Returns the time of the last commit that state includes, or 0 if no readable log file has it.
-[[nodiscard]] UnixTime find_last_commit_time(const Repository& repository,
-                                             const ArchiveState& state);
+// Returns the time of the last commit that state includes, or 0 if no intact log file has it.
+[[nodiscard]] Result<UnixTime> find_last_commit_time(const Repository& repository,
+                                                     const ArchiveState& state);
 
 }  // namespace quorate

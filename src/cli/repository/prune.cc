@@ -15,15 +15,12 @@ Result<PruneResult> prune_repository(const Repository& repository, UnixTime olde
   const BackupChain chain = TRY(load_backup_chain(repository, state.volume, *oldest_kept));
   const BackupManifest& kept = chain.back().manifest;
 
-  std::vector<Backup> superseded;
-  for (const BackupNumber number : TRY(repository.list_complete_backups())) {
-    if (number >= *oldest_kept) break;
-    // A backup whose manifest is damaged is outside the chain, and is removed below.
-    auto manifest = repository.read_record<BackupManifest>(repository.get_manifest_path(number));
-    if (manifest && !manifest->is_base_only) superseded.push_back({number, std::move(*manifest)});
-  }
+  std::vector<BackupNumber> obsolete = TRY(repository.list_backups());
+  std::erase_if(obsolete, [&](BackupNumber number) { return number >= chain.front().number; });
+  std::vector<Backup> superseded(chain.begin(), chain.end() - 1);
+  std::erase_if(superseded, [](const Backup& backup) { return backup.manifest.is_base_only; });
   // Until now, the older backups could have stood in for a damaged one.
-  if (!superseded.empty()) {
+  if (!obsolete.empty() || !superseded.empty()) {
     ProgressPrinter progress;
     TRY(verify_page_files(repository, chain, progress));
     const ArchiveEnd end = find_contiguous_end(kept.start.archive, state);
@@ -35,15 +32,13 @@ Result<PruneResult> prune_repository(const Repository& repository, UnixTime olde
 
   // The removals come first, because the disk may be too full to rewrite a manifest.
   PruneResult result;
-  for (const BackupNumber number : TRY(repository.list_backups())) {
-    if (number >= chain.front().number) break;
+  for (const BackupNumber number : obsolete) {
     TRY(repository.remove_backup(*lock, number));
     ++result.backup_count;
   }
   result.log_file_count =
       TRY(repository.remove_log_files_before(*lock, kept.start.archive.end.file_count));
   for (auto& [number, manifest] : superseded) {
-    if (number < chain.front().number) continue;
     manifest.is_base_only = true;
     TRY(write_record(*lock, repository.get_manifest_path(number), manifest));
   }

@@ -28,7 +28,7 @@ Result<std::optional<RepeatedTime>> find_repeated_time(const Repository& reposit
   for (std::uint64_t offset = 0; first_number + offset < end_number; ++offset) {
     TRY(client::check_for_interrupt());
     const std::uint64_t number = is_forward ? first_number + offset : end_number - 1 - offset;
-    const Result<std::vector<UnixTime>> times = read_commit_times(repository, volume, number);
+    const auto times = TRY(ignore_damage(read_commit_times(repository, volume, number)));
     if (times && times->empty()) continue;
     offset += offset / kSampleRatio;
     // The restore does not need this file, which may have been pruned.

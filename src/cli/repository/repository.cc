@@ -50,6 +50,12 @@ Failure make_damaged_file_error(const std::filesystem::path& path, std::string_v
   return make_error(ErrorCode::kDataCorrupted, "{} is damaged: {}", path.native(), cause);
 }
 
+Failure make_missing_file_error(const std::filesystem::path& path) {
+  Failure failure = make_file_error("open", path, ENOENT);
+  failure.value()->code = ErrorCode::kDataCorrupted;
+  return failure;
+}
+
 std::string encode_repository_file(const RepositoryRecord& record) {
   std::string bytes(kMagic);
   append_big_endian(kFormatVersion, bytes);
@@ -108,6 +114,10 @@ std::filesystem::path Repository::get_manifest_path(BackupNumber backup) const {
   return get_backup_path(backup) / "manifest";
 }
 
+std::filesystem::path Repository::get_pending_manifest_path(BackupNumber backup) const {
+  return get_backup_path(backup) / "pending-manifest";
+}
+
 std::filesystem::path Repository::get_page_file_path(BackupNumber backup, PageId first_page) const {
   return get_backup_path(backup) /
          fmt::format("{}{:016x}", kPageFilePrefix, fmt::underlying(first_page));
@@ -127,8 +137,25 @@ Result<bool> Repository::has_file(const std::filesystem::path& path) const {
   return TRY(storage_->find_file_size(path)).has_value();
 }
 
+Result<BackupNumber> Repository::choose_backup_number(RepositoryLock& lock) const {
+  const std::vector<BackupNumber> complete = TRY(list_complete_backups());
+  const BackupNumber number = complete.empty() ? 1 : complete.back() + 1;
+  const auto pending =
+      TRY(ignore_damage(read_record<BackupManifest>(get_pending_manifest_path(number))));
+  if (!pending) return number;
+  // If the file has arrived after the backup started over, its writer had lost the lock by then.
+  const auto start = TRY(ignore_damage(read_record<BackupStart>(get_start_path(number))));
+  if (!start || start->backup_id != pending->start.backup_id) return number;
+  TRY(publish_manifest(lock, number, *pending));
+  return number + 1;
+}
+
 Result<void> Repository::start_backup(RepositoryLock& lock, BackupNumber backup,
                                       const BackupStart& start) const {
+  if (TRY(has_file(get_manifest_path(backup)))) {
+    return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                      "cannot start backup {}, because it is already complete", backup);
+  }
   // From here on, no process can resume with the earlier files.
   TRY(write_record(lock, get_start_path(backup), start));
   for (const auto& [name, size] : TRY(storage_->list_directory(get_backup_path(backup)))) {
@@ -140,7 +167,14 @@ Result<void> Repository::start_backup(RepositoryLock& lock, BackupNumber backup,
 
 Result<void> Repository::finish_backup(RepositoryLock& lock, BackupNumber backup,
                                        const BackupManifest& manifest) const {
+  TRY(write_record(lock, get_pending_manifest_path(backup), manifest));
+  return publish_manifest(lock, backup, manifest);
+}
+
+Result<void> Repository::publish_manifest(RepositoryLock& lock, BackupNumber backup,
+                                          const BackupManifest& manifest) const {
   TRY(write_record(lock, get_manifest_path(backup), manifest));
+  TRY(lock.remove_file(get_pending_manifest_path(backup)));
   RepositoryStorage::Listing files = TRY(storage_->list_directory(get_backup_path(backup)));
   for (const PageFileEntry& file : manifest.files) {
     files.erase(get_page_file_path(backup, file.range.first).filename());
@@ -165,14 +199,16 @@ Result<std::optional<ArchiveState>> Repository::find_newest_state() const {
   if (TRY(has_file(get_state_path()))) newest = TRY(read_record<ArchiveState>(get_state_path()));
   Result<std::optional<ArchiveState>> logged = find_logged_state();
   if (!logged && !newest) return logged;
-  if (const std::optional<ArchiveState> copy = logged.value_or(std::nullopt)) {
+  if (const std::optional<ArchiveState> copy =
+          TRY(ignore_damage(std::move(logged))).value_or(std::nullopt)) {
     keep_newer_state(newest, *copy);
   }
   const std::vector<BackupNumber> backups = TRY(list_complete_backups());
   for (const BackupNumber backup : backups) {
-    if (const Result<ArchiveState> end = read_record<ArchiveState>(get_end_path(backup))) {
+    if (const auto end = TRY(ignore_damage(read_record<ArchiveState>(get_end_path(backup))))) {
       keep_newer_state(newest, *end);
-    } else if (const auto manifest = read_record<BackupManifest>(get_manifest_path(backup))) {
+    } else if (const auto manifest =
+                   TRY(ignore_damage(read_record<BackupManifest>(get_manifest_path(backup))))) {
       keep_newer_state(newest, manifest->start.archive);
     }
   }
@@ -236,7 +272,7 @@ Result<void> Repository::check_log_files_exist(std::uint64_t first_number,
         (number / kLogFilesPerDirectory + 1) * kLogFilesPerDirectory;
     for (; number < std::min(end_number, directory_end); ++number) {
       if (!std::ranges::binary_search(existing, number)) {
-        return make_file_error("open", get_log_file_path(number), ENOENT);
+        return make_missing_file_error(get_log_file_path(number));
       }
     }
   }

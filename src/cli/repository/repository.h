@@ -26,6 +26,13 @@ Result<RepositoryRecord> decode_repository_file(const std::filesystem::path& pat
                                                 const std::string& bytes);
 Failure make_damaged_file_error(const std::filesystem::path& path, std::string_view cause);
 
+// B13: returns nothing if result reports a missing or damaged file, and keeps any other failure.
+template <typename T>
+[[nodiscard]] Result<std::optional<T>> ignore_damage(Result<T> result) {
+  if (!result && result.error()->code == ErrorCode::kDataCorrupted) return std::optional<T>();
+  return std::optional<T>(TRY(std::move(result)));
+}
+
 // The page backups and the log archive of one volume. Thread-safe.
 class Repository {
  public:
@@ -42,6 +49,7 @@ class Repository {
   [[nodiscard]] std::filesystem::path get_start_path(BackupNumber backup) const;
   [[nodiscard]] std::filesystem::path get_end_path(BackupNumber backup) const;
   [[nodiscard]] std::filesystem::path get_manifest_path(BackupNumber backup) const;
+  [[nodiscard]] std::filesystem::path get_pending_manifest_path(BackupNumber backup) const;
   [[nodiscard]] std::filesystem::path get_page_file_path(BackupNumber backup,
                                                          PageId first_page) const;
 
@@ -59,8 +67,11 @@ class Repository {
     return make_damaged_file_error(path, "it holds another kind of record");
   }
 
-  // Replaces any unfinished backup of that number. Its files are emptied, because a delayed removal
-  // could hit a later file of the same name (B12).
+  // Returns the number after that of the last complete backup. First completes a backup whose
+  // manifest an earlier holder of lock may have sent (B12).
+  [[nodiscard]] Result<BackupNumber> choose_backup_number(RepositoryLock& lock) const;
+  // Replaces any unfinished backup of that number, and fails for a complete one. Its files are
+  // emptied, because a delayed removal could hit a later file of the same name (B12).
   [[nodiscard]] Result<void> start_backup(RepositoryLock& lock, BackupNumber backup,
                                           const BackupStart& start) const;
   // Writes the manifest, and then removes the files that the backup does not use.
@@ -93,6 +104,8 @@ class Repository {
                                                    std::uint64_t end_number) const;
 
  private:
+  [[nodiscard]] Result<void> publish_manifest(RepositoryLock& lock, BackupNumber backup,
+                                              const BackupManifest& manifest) const;
   [[nodiscard]] Result<std::optional<ArchiveState>> find_logged_state() const;
 
   std::filesystem::path path_;

@@ -27,6 +27,9 @@ class RepositoryLock {
                                         const std::string& first_name) = 0;
 };
 
+// Returns kDataCorrupted, for a file whose absence is certain.
+Failure make_missing_file_error(const std::filesystem::path& path);
+
 // Holds the files of a repository. Every path starts with that of the repository. Thread-safe.
 class RepositoryStorage {
  public:
@@ -35,6 +38,7 @@ class RepositoryStorage {
 
   virtual ~RepositoryStorage() = default;
 
+  // Fails with kDataCorrupted if the file does not exist. Any other failure says nothing about it.
   virtual Result<std::string> read_file(const std::filesystem::path& path) = 0;
   // Returns nothing if the file does not exist.
   virtual Result<std::optional<std::uint64_t>> find_file_size(

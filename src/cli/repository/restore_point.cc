@@ -65,7 +65,8 @@ class RestorePointSearch {
       const bool is_optional =
           time && (clocks_.has_archiver_passed(*time) || clocks_.have_writers_passed(*time));
       if (Result<void> result = scan_next_file(); !result) {
-        return is_optional ? Result<void>() : std::move(result);
+        const bool is_damaged = result.error()->code == ErrorCode::kDataCorrupted;
+        return is_optional && is_damaged ? Result<void>() : std::move(result);
       }
       if (time ? has_passed_time(*time) : has_reached_end(end)) return {};
     }

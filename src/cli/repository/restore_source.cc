@@ -10,13 +10,15 @@ constexpr std::size_t kMaxListedOccurrenceCount = 8;
 
 // Earlier releases could skip entries without a trace in the list of gaps. If the last log file
 // ends before the entries of state, this records that gap.
-void add_unrecorded_gap(const Repository& repository, const ArchiveState& start,
-                        ArchiveState& state) {
-  if (state.end.file_count <= start.end.file_count || has_gap_since(start, state)) return;
-  const Result<LogFile> last = repository.read_log_file(state.volume, state.end.file_count - 1);
+Result<void> add_unrecorded_gap(const Repository& repository, const ArchiveState& start,
+                                ArchiveState& state) {
+  if (state.end.file_count <= start.end.file_count || has_gap_since(start, state)) return {};
+  const auto last =
+      TRY(ignore_damage(repository.read_log_file(state.volume, state.end.file_count - 1)));
   if (last && get_indexes(last->state.last_headers) != get_indexes(state.last_headers)) {
     state.gaps.push_back(last->state.end);
   }
+  return {};
 }
 
 Result<void> check_coverage(const ArchiveState& state, const RestoreSource& source) {
@@ -37,10 +39,11 @@ Result<void> set_restore_point(RestoreSource& source, std::uint64_t min_file_cou
 }
 
 // Returns source with the newest backup that precedes a log file, if it reaches the same point.
-std::optional<RestoreSource> find_earlier_source(RestoreSource source, const ArchiveState& state,
-                                                 std::uint64_t file_number) {
+Result<std::optional<RestoreSource>> find_earlier_source(RestoreSource source,
+                                                         const ArchiveState& state,
+                                                         std::uint64_t file_number) {
   for (BackupNumber number = source.chain.back().number - 1; number > 0; --number) {
-    Result<BackupChain> chain = load_backup_chain(source.repository, source.volume, number);
+    auto chain = TRY(ignore_damage(load_backup_chain(source.repository, source.volume, number)));
     if (!chain) break;
     source.chain = std::move(*chain);
     const BackupManifest& backup = source.chain.back().manifest;
@@ -50,7 +53,10 @@ std::optional<RestoreSource> find_earlier_source(RestoreSource source, const Arc
         get_first_restore_time(backup, state) > source.target.time) {
       continue;
     }
-    if (!set_restore_point(source, source.point.file_count)) break;
+    if (Result<void> result = set_restore_point(source, source.point.file_count); !result) {
+      if (result.error()->code == ErrorCode::kDataCorrupted) break;
+      return Failure(std::move(result.error()));
+    }
     return source;
   }
   return std::nullopt;
@@ -73,7 +79,7 @@ Result<void> add_distant_occurrences(RestoreSource& source, const ArchiveState& 
   const std::optional<RepeatedTime> earlier = TRY(find_repeated_time(
       source.repository, source.volume, 0, start_number, time, SearchDirection::kBackward));
   if (!earlier) return {};
-  if (auto earlier_source = find_earlier_source(source, state, earlier->file_number)) {
+  if (auto earlier_source = TRY(find_earlier_source(source, state, earlier->file_number))) {
     source = std::move(*earlier_source);
   } else {
     source.has_unreachable_occurrence |= earlier->is_proven;
@@ -124,7 +130,7 @@ Result<RestoreSource> select_restore_source(const Repository& repository, Restor
   const BackupManifest& last = source.chain.back().manifest;
   // The backup may have finished since the first read.
   state = TRY(repository.read_state());
-  add_unrecorded_gap(repository, last.start.archive, state);
+  TRY(add_unrecorded_gap(repository, last.start.archive, state));
   source.end = find_contiguous_end(last.start.archive, state);
   TRY(check_coverage(state, source));
   TRY(set_restore_point(source, 0));

@@ -7,6 +7,7 @@
 
 #include <array>
 #include <cstdlib>
+#include <filesystem>
 #include <pugixml.hpp>
 #include <thread>
 
@@ -176,7 +177,17 @@ Result<S3Response> S3Client::send_request(const S3Request& request) {
   TRY(parse_url(request.url));
   auto delay = kFirstRetryDelay;
   for (int try_count = 1;; ++try_count, delay *= 2) {
+    if (request.check_precondition) TRY(request.check_precondition());
     Result<S3Response> response = try_request(request);
+    if (response && response->status == S3Response::Status::kNotFound && request.confirms_absence) {
+      const std::filesystem::path path = request.url;
+      if (TRY(list_prefix(path.parent_path(), path.filename())).contains(path.filename())) {
+        response =
+            make_error(ErrorCode::kIoError,
+                       "{} {} has failed with HTTP status 404, although the object is listed",
+                       request.method, request.url);
+      }
+    }
     if (response || response.error()->code != ErrorCode::kIoError || try_count == kMaxTryCount) {
       return response;
     }
@@ -185,10 +196,16 @@ Result<S3Response> S3Client::send_request(const S3Request& request) {
 }
 
 Result<std::map<std::string, std::uint64_t>> S3Client::list_objects(const std::string& url) {
-  const ObjectLocation location = TRY(parse_url(url));
-  const std::string prefix = location.key + '/';
-  S3Request request{.url = location.bucket_url,
-                    .parameters = {{"delimiter", "/"}, {"list-type", "2"}, {"prefix", prefix}}};
+  return list_prefix(url, "");
+}
+
+Result<std::map<std::string, std::uint64_t>> S3Client::list_prefix(const std::string& directory_url,
+                                                                   const std::string& name_prefix) {
+  const ObjectLocation location = TRY(parse_url(directory_url));
+  const std::string prefix = location.key.empty() ? "" : location.key + '/';
+  S3Request request{
+      .url = location.bucket_url,
+      .parameters = {{"delimiter", "/"}, {"list-type", "2"}, {"prefix", prefix + name_prefix}}};
   std::map<std::string, std::uint64_t> sizes;
   const auto add_key = [&](std::string_view key, std::uint64_t size) {
     if (!key.starts_with(prefix) || key == prefix) return;
@@ -204,7 +221,7 @@ Result<std::map<std::string, std::uint64_t>> S3Client::list_objects(const std::s
     const bool is_truncated = result.child("IsTruncated").text().as_bool();
     if (!is_valid || result.empty() || (is_truncated && token.empty())) {
       return make_error(ErrorCode::kIoError,
-                        "cannot list {}: the reply is no valid ListBucketResult", url);
+                        "cannot list {}: the reply is no valid ListBucketResult", directory_url);
     }
     for (const pugi::xml_node object : result.children("Contents")) {
       add_key(object.child_value("Key"), object.child("Size").text().as_ullong());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -18,6 +19,10 @@ struct S3Request {
   // An If-Match or If-None-Match header.
   std::string condition;
   std::string_view body;
+  // If set, a failure of this call before any try ends the request.
+  std::function<Result<void>()> check_precondition;
+  // B13: a 404 counts as a server error unless a listing lacks the object too.
+  bool confirms_absence = false;
 };
 
 struct S3Response {
@@ -53,6 +58,9 @@ class S3Client {
 
   Handle take_handle();
   Result<S3Response> try_request(const S3Request& request);
+  // Like list_objects, for the keys that start with name_prefix below directory_url.
+  Result<std::map<std::string, std::uint64_t>> list_prefix(const std::string& directory_url,
+                                                           const std::string& name_prefix);
 
   Mutex mutex_;
   std::vector<Handle> idle_handles_ ABSL_GUARDED_BY(mutex_);

@@ -10,7 +10,6 @@
 #include "cli/repository/repository_storage.h"
 #include "cli/repository/s3_client.h"
 #include "runtime/crypto.h"
-#include "runtime/file.h"
 
 namespace quorate {
 namespace {
@@ -59,15 +58,21 @@ class S3Lock final : public RepositoryLock {
     for (int try_count = 0; try_count < kMaxWriteTryCount; ++try_count) {
       // The object is read under the lease, so a delayed write cannot replace a successor's.
       const S3Response current = TRY(client_->send_request({.method = "HEAD", .url = path}));
-      TRY(check_lease());
-      if (TRY(put_object(path, contents, current.get_unchanged_condition()))) return {};
+      const S3Request request{.method = "PUT",
+                              .url = path,
+                              .condition = current.get_unchanged_condition(),
+                              .body = contents,
+                              .check_precondition = [this] { return check_lease(); }};
+      if (TRY(client_->send_request(request)).status == kSuccess) return {};
     }
     return make_error(ErrorCode::kIoError, "another process is writing {}", path.native());
   }
 
   Result<void> remove_file(const Path& path) override {
-    TRY(check_lease());
-    TRY(client_->send_request({.method = "DELETE", .url = path}));
+    TRY(client_->send_request({.method = "DELETE",
+                               .url = path,
+                               .check_precondition = [this] { return check_lease(); },
+                               .confirms_absence = true}));
     return {};
   }
 
@@ -135,13 +140,14 @@ class S3Storage final : public RepositoryStorage {
   explicit S3Storage(Path url) : url_(std::move(url)) {}
 
   Result<std::string> read_file(const Path& path) override {
-    S3Response response = TRY(client_->send_request({.url = path}));
-    if (response.status == kNotFound) return make_file_error("open", path, ENOENT);
+    S3Response response = TRY(client_->send_request({.url = path, .confirms_absence = true}));
+    if (response.status == kNotFound) return make_missing_file_error(path);
     return std::move(response.body);
   }
 
   Result<std::optional<std::uint64_t>> find_file_size(const Path& path) override {
-    const S3Response response = TRY(client_->send_request({.method = "HEAD", .url = path}));
+    const S3Response response =
+        TRY(client_->send_request({.method = "HEAD", .url = path, .confirms_absence = true}));
     if (response.status == kNotFound) return std::nullopt;
     return response.content_length;
   }

@@ -32,8 +32,7 @@ class VolumeBackup {
         stop_(std::move(stop)) {}
 
   Result<void> run() {
-    const std::vector<BackupNumber> earlier = TRY(repository_.list_complete_backups());
-    const BackupNumber number = earlier.empty() ? 1 : earlier.back() + 1;
+    const BackupNumber number = TRY(repository_.choose_backup_number(lock_));
     const Duration scan_interval = Duration(std::chrono::seconds(1)) *
                                    ReadPagesRequest::kScanBytes /
                                    (std::size_t{options_.node_mb_per_second} << 20U);
@@ -56,9 +55,9 @@ class VolumeBackup {
     TRY(check_for_gap(job.start, state));
     const RestorePoint point = TRY(find_restore_point(repository_, manifest, state.end, {}));
     // The archive's time is the latest if the writers' clocks were set back.
+    const UnixTime commit_time = TRY(get_last_commit_time(job.start, point));
     manifest.consistent_time =
-        std::max({copy_end_time, node_end_time, job.start.archive.end.complete_time,
-                  get_last_commit_time(job.start, point)});
+        std::max({copy_end_time, node_end_time, job.start.archive.end.complete_time, commit_time});
     if (Duration(manifest.consistent_time - get_unix_time()) > kArchiveTimeout) {
       return make_error(ErrorCode::kObjectNotInPrerequisiteState,
                         "the backup can contain a commit of {}, which is over {} s in the future: "
@@ -94,8 +93,8 @@ class VolumeBackup {
     BackupStart start{.backup_id = generate_id(),
                       .archive = TRY(wait_for_archive(client_.get_cluster_time(), chosen))};
     TRY(confirm_history(start.archive));
-    Result<BackupStart> interrupted =
-        repository_.read_record<BackupStart>(repository_.get_start_path(number));
+    const std::optional<BackupStart> interrupted = TRY(
+        ignore_damage(repository_.read_record<BackupStart>(repository_.get_start_path(number))));
     const bool is_full = options_.is_full || number == 1 || (interrupted && !interrupted->since);
     if (!is_full) {
       Result<BackupChain> chain = load_backup_chain(repository_, start.archive.volume, number - 1);
@@ -108,8 +107,8 @@ class VolumeBackup {
       }
     }
     if (interrupted && interrupted->since == start.since &&
-        can_resume(*interrupted, start.archive)) {
-      const auto headers = HistoryTracker::load_headers(repository_, interrupted->backup_id);
+        TRY(can_resume(*interrupted, start.archive))) {
+      const auto headers = TRY(HistoryTracker::load_headers(repository_, interrupted->backup_id));
       if (headers && TRY(match_history(*headers)) == HistoryMatch::kSame) {
         progress_.print_line(fmt::format("resuming backup {}", number));
         return std::pair(*interrupted, *headers);
@@ -173,18 +172,18 @@ class VolumeBackup {
   }
 
   // A gap, a damaged log file or a commit time in the future would make every attempt fail.
-  [[nodiscard]] bool can_resume(const BackupStart& start, const ArchiveState& state) const {
+  [[nodiscard]] Result<bool> can_resume(const BackupStart& start, const ArchiveState& state) const {
     if (has_gap_since(start.archive, state)) return false;
-    const Result<RestorePoint> point =
-        find_restore_point(repository_, {.start = start}, state.end, {});
-    return point && get_last_commit_time(start, *point) <
+    const std::optional<RestorePoint> point =
+        TRY(ignore_damage(find_restore_point(repository_, {.start = start}, state.end, {})));
+    return point && TRY(get_last_commit_time(start, *point)) <
                         get_unix_time() + Duration(kArchiveTimeout).count();
   }
 
-  [[nodiscard]] UnixTime get_last_commit_time(const BackupStart& start,
-                                              const RestorePoint& point) const {
+  [[nodiscard]] Result<UnixTime> get_last_commit_time(const BackupStart& start,
+                                                      const RestorePoint& point) const {
     return std::max(point.selected.last_commit_time,
-                    find_last_commit_time(repository_, start.archive));
+                    TRY(find_last_commit_time(repository_, start.archive)));
   }
 
   Result<BackupManifest> copy_pages(BackupJob& job) {

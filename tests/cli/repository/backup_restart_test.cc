@@ -59,5 +59,26 @@ TEST_F(BackupRestartTest, DelayedRemovalsHitOnlyUnusedFiles) {
   EXPECT_FALSE(exists(unused_path));
 }
 
+TEST_F(BackupRestartTest, BackupWhoseManifestMayBeInFlightIsCompleted) {
+  DelayedRemovalLock lock(repository_);
+  const BackupStart start{.backup_id = 1, .archive = state_};
+  ASSERT_TRUE(is_success(repository_.start_backup(lock, 1, start)));
+  ASSERT_TRUE(is_success(repository_.finish_backup(lock, 1, {.start = start})));
+  ASSERT_TRUE(remove(repository_.get_manifest_path(1)));
+
+  EXPECT_EQ(repository_.choose_backup_number(lock).value(), 2);
+  EXPECT_THAT(repository_.list_complete_backups().value(), testing::ElementsAre(1));
+  EXPECT_FALSE(repository_.start_backup(lock, 1, {.backup_id = 2, .archive = state_}));
+}
+
+TEST_F(BackupRestartTest, DelayedPendingManifestOfAReplacedBackupIsIgnored) {
+  DelayedRemovalLock lock(repository_);
+  ASSERT_TRUE(is_success(repository_.start_backup(lock, 1, {.backup_id = 2, .archive = state_})));
+  ASSERT_TRUE(is_success(write_record(lock, repository_.get_pending_manifest_path(1),
+                                      BackupManifest{.start = {.backup_id = 1}})));
+  EXPECT_EQ(repository_.choose_backup_number(lock).value(), 1);
+  EXPECT_THAT(repository_.list_complete_backups().value(), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace quorate

@@ -45,6 +45,23 @@ TEST_F(PruneTest, RemovesNothingIfTheRemainingBackupIsDamaged) {
   EXPECT_EQ(describe_restore(160), "backups 1-1, entries 1 0 0");
 }
 
+TEST_F(PruneTest, VerifiesTheRemainingBackupIfOlderManifestsAreUnreadable) {
+  ASSERT_TRUE(is_success(flip_bit(get_page_file_path(3), 30)));
+  for (const BackupNumber number : {1, 2}) {
+    ASSERT_TRUE(is_success(flip_bit(repository_.get_manifest_path(number), 30)));
+  }
+  EXPECT_THAT(prune_before(300), testing::HasSubstr("is damaged"));
+  EXPECT_TRUE(exists(get_page_file_path(1)));
+}
+
+// Reading a directory fails with EISDIR.
+TEST_F(PruneTest, FailedReadOfAStateCopyIsNoAbsence) {
+  create_directory(repository_.get_end_path(4));
+  const Result<std::optional<ArchiveState>> state = repository_.find_newest_state();
+  ASSERT_FALSE(state);
+  EXPECT_EQ(state.error()->code, ErrorCode::kIoError);
+}
+
 TEST_F(PruneTest, RefusesDuringABackup) {
   const std::unique_ptr<RepositoryLock> lock = repository_.lock_backups().value();
   EXPECT_THAT(prune_before(1000), testing::HasSubstr("another process is backing up"));
