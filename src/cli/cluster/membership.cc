@@ -21,16 +21,28 @@ constexpr Duration kCommitTimeout = std::chrono::seconds(15);
 constexpr Duration kPublishTimeout = std::chrono::seconds(1);
 constexpr Duration kPollInterval = std::chrono::milliseconds(250);
 
-// Tries the writers that are up, one after another.
-Result<void> commit_change(const ClusterConfig& config, const MembershipChange& change) {
-  Result<void> result = make_error(ErrorCode::kUnavailable, "no writer is up");
+// Tries the writers that are up, one after another. Returns a membership that includes change.
+Result<Membership> commit_change(const ClusterConfig& config, const MembershipChange& change) {
+  Result<Membership> result = make_error(ErrorCode::kUnavailable, "no writer is up");
   for (const NodeStatus& status : TRY(query_nodes(config)).nodes) {
     if (status.node.role != NodeRole::kWriter || status.state != NodeState::kUp) continue;
     const ControlCall call{.node = status.node, .request = {.membership_change = change}};
-    result = TRY(call_nodes(config, {call}, kCommitTimeout)).front().map([](const auto&) {});
+    result =
+        TRY(call_nodes(config, {call}, kCommitTimeout)).front().map([](const NodeReport& report) {
+          return report.membership;
+        });
     if (result) break;
   }
   return result;
+}
+
+Result<Membership> commit_draining(const ClusterConfig& config, const NodeConfig& node,
+                                   bool is_draining) {
+  if (node.role != NodeRole::kStorage) {
+    return make_error(ErrorCode::kInvalidParameterValue, "{} is not a storage node", node.name);
+  }
+  using Kind = MembershipChange::Kind;
+  return commit_change(config, {is_draining ? Kind::kDrain : Kind::kCancelDrain, node.id});
 }
 
 Result<void> check_is_down(const ClusterStatus& status, const NodeConfig& node) {
@@ -151,7 +163,8 @@ Result<ClusterConfig> omit_node(ClusterConfig config, const NodeConfig& node) {
 // Removes a writer that is down from the membership.
 Result<void> remove_writer(const ClusterConfig& config, const NodeConfig& writer) {
   TRY(check_is_down(TRY(query_nodes(config)), writer));
-  return commit_change(config, {MembershipChange::Kind::kRemoveWriter, writer.id});
+  TRY(commit_change(config, {MembershipChange::Kind::kRemoveWriter, writer.id}));
+  return {};
 }
 
 // Rewrites the cluster file, issues certificates, and gives the running nodes the new addresses.
@@ -186,26 +199,28 @@ Result<NodeConfig> add_node(const std::filesystem::path& cluster_file, const New
 
 Result<void> set_node_draining(const ClusterConfig& config, const NodeConfig& node,
                                bool is_draining) {
-  if (node.role != NodeRole::kStorage) {
-    return make_error(ErrorCode::kInvalidParameterValue, "{} is not a storage node", node.name);
-  }
-  using Kind = MembershipChange::Kind;
-  return commit_change(config, {is_draining ? Kind::kDrain : Kind::kCancelDrain, node.id});
+  TRY(commit_draining(config, node, is_draining));
+  return {};
 }
 
 Result<void> drain_node(const ClusterConfig& config, const NodeConfig& node) {
-  TRY(set_node_draining(config, node, true));
+  Membership membership = TRY(commit_draining(config, node, /*is_draining=*/true));
   for (std::optional<std::size_t> previous_count;; std::this_thread::sleep_for(kPollInterval)) {
-    const Membership membership = TRY(get_membership(TRY(query_nodes(config))));
+    // The nodes that answer this poll may all have a membership from before the drain.
+    if (Membership reported = TRY(get_membership(TRY(query_nodes(config))));
+        reported.version > membership.version) {
+      membership = std::move(reported);
+    }
     const std::size_t count = membership.count_groups(node.id);
     if (count != std::exchange(previous_count, count)) {
       fmt::print("{} holds {} replicas\n", node.name, count);
       std::fflush(stdout);
     }
-    if (count == 0) return {};
-    if (!membership.find_member(node.id)->is_draining) {
+    if (const Member* const member = membership.find_member(node.id);
+        member == nullptr || !member->is_draining) {
       return make_error(ErrorCode::kQueryCanceled, "the drain of {} was cancelled", node.name);
     }
+    if (count == 0) return {};
   }
 }
 
