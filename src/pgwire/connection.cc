@@ -54,8 +54,11 @@ ConnectionState Connection::run() {
   const Result<ConnectionState> outcome = commands_ ? commands_->run() : serve_startup();
   if (outcome == ConnectionState::kIdle) return ConnectionState::kIdle;
   // The transaction ends now, because the last write can wait for a client that never reads.
-  if (session_ && (outcome || outcome.error()->code != ErrorCode::kAdminShutdown))
+  if (session_ && (outcome || outcome.error()->code != ErrorCode::kAdminShutdown)) {
+    // Unlike a client's rollback, a failure leaves the positions of replication slots unchanged.
+    if (!outcome) session_->fail_transaction();
     session_->roll_back_transaction();
+  }
   end_session();
   if (!outcome && outcome.error()->code != ErrorCode::kConnectionFailure) {
     add_report(writer_, Severity::kFatal, outcome.error());

@@ -14,9 +14,10 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         loader, dropper = cluster.open_connection(), cluster.open_connection()
         loader.execute("CREATE TABLE notes (body text); CREATE TABLE unused ()")
         loader.execute("CREATE PUBLICATION notes FOR TABLE notes")
-        loader.execute("SELECT pg_create_logical_replication_slot('notes', 'test_decoding')")
+        loader.execute("SELECT pg_create_logical_replication_slot('notes', 'pgoutput')")
         loader.execute("INSERT INTO notes SELECT repeat('y', 10000) FROM generate_series(1, 2000)")
-        loader.execute("SELECT count(*) FROM pg_logical_slot_peek_changes('notes', NULL, NULL)")
+        loader.execute("""SELECT count(*) FROM pg_logical_slot_peek_binary_changes(
+            'notes', NULL, NULL, 'proto_version', '1', 'publication_names', 'notes')""")
         dropper.execute("BEGIN; DROP TABLE unused")
         if not options.control:
             loader.execute("SELECT pg_drop_replication_slot('notes')")

@@ -10,7 +10,7 @@ from harness import BugFound, run_reproduction, start_cluster
 
 CONSUME_CHANGES = """
     INSERT INTO totals SELECT 'scans', count(*) FROM pg_logical_slot_get_changes('s', NULL, NULL)
-    WHERE data LIKE 'table %'
+    WHERE data LIKE 'table public.scans:%'
     ON CONFLICT (name) DO UPDATE SET change_count = totals.change_count + excluded.change_count"""
 
 

@@ -137,6 +137,18 @@ Result<std::optional<Catalog::ObjectMap>> read_catalog_changes(Transaction& tran
   return objects;
 }
 
+Result<std::vector<ObjectId>> list_published_table_ids(Transaction& transaction) {
+  std::vector<ObjectId> ids;
+  const auto cursor =
+      transaction.scan(kPublishedTableTree, {}, ScanDirection::kForward, ReadMode::kUntracked);
+  while (TRY(cursor->advance())) {
+    const ObjectId id = boost::endian::load_big_u32(
+        reinterpret_cast<const unsigned char*>(cursor->get_key().data()));
+    if (ids.empty() || ids.back() != id) ids.push_back(id);
+  }
+  return ids;
+}
+
 Result<PublishedTable> read_published_table(Transaction& transaction, ObjectId id) {
   return decode_published_table(
       TRY(read_chunks(transaction, kPublishedTableTree, id, ReadMode::kUntracked)));

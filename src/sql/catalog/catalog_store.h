@@ -50,7 +50,9 @@ Result<std::optional<Catalog::ObjectMap>> read_catalog_changes(Transaction& tran
                                                                std::uint64_t old_change_count,
                                                                std::uint64_t change_count);
 
-// kPublishedTableTree holds each in chunks, as an object would be. None is changed or erased.
+// kPublishedTableTree holds each in chunks, as an object would be. None is erased, and only the
+// renaming of a publication changes one.
+Result<std::vector<ObjectId>> list_published_table_ids(Transaction& transaction);
 Result<PublishedTable> read_published_table(Transaction& transaction, ObjectId id);
 Result<void> write_published_table(Transaction& transaction, ObjectId id,
                                    const PublishedTable& table);

@@ -230,7 +230,39 @@ PublishedTable describe_table(const Catalog& catalog, const TableSchema& table) 
   return result;
 }
 
+// A consumer that lags can then continue under new_name. The old name stays valid for those changes
+// too, because a new publication can take it.
+Result<void> add_name_to_stored_versions(Transaction& transaction, std::string_view old_name,
+                                         const std::string& new_name) {
+  for (const ObjectId id : TRY(list_published_table_ids(transaction))) {
+    PublishedTable version = TRY(read_published_table(transaction, id));
+    std::vector<TablePublication>& entries = version.publications;
+    const auto entry = std::ranges::find(entries, old_name, &TablePublication::name);
+    if (entry == entries.end() ||
+        std::ranges::count(entries, new_name, &TablePublication::name) > 0)
+      continue;
+    TablePublication alias = *entry;
+    alias.name = new_name;
+    entries.push_back(std::move(alias));
+    TRY(write_published_table(transaction, id, version));
+  }
+  return {};
+}
+
+// An option of the database.
+constexpr std::string_view kFullRecordingOptionName = "records_all_changes";
+
 }  // namespace
+
+const ObjectOption* find_full_recording(const Catalog& catalog) {
+  return catalog.find_option({}, kFullRecordingOptionName);
+}
+
+Result<void> set_full_recording(CatalogEditor& editor, bool is_enabled) {
+  TRY(editor.set_option({}, kFullRecordingOptionName,
+                        is_enabled ? std::optional<std::string>("on") : std::nullopt));
+  return update_published_tables(editor);
+}
 
 Result<void> define_publication(CatalogEditor& editor, const ast::DefinePublication& statement) {
   PublicationSchema publication;
@@ -243,7 +275,11 @@ Result<void> define_publication(CatalogEditor& editor, const ast::DefinePublicat
     publication = *TRY(resolve_publication(editor.get_catalog(), statement.name));
   }
   if (statement.owner_name) return check_owner(editor, *statement.owner_name);
-  if (statement.new_name) TRY(check_unused_name(editor.get_catalog(), *statement.new_name));
+  if (statement.new_name) {
+    TRY(check_unused_name(editor.get_catalog(), *statement.new_name));
+    TRY(add_name_to_stored_versions(editor.get_transaction(), publication.name,
+                                    *statement.new_name));
+  }
   TRY(change_members(editor, statement, publication));
   publication.name = statement.new_name.value_or(publication.name);
   publication.events = statement.events.value_or(publication.events);
@@ -291,7 +327,16 @@ Result<bool> update_published_table(CatalogEditor& editor, TableSchema& table) {
   }
   const Catalog& catalog = editor.get_catalog();
   std::vector<TablePublication> publications;
+  const PublishedEvents old_events = table.published_events;
   table.published_events = table.refused_events = {};
+  const bool records_all_events =
+      find_full_recording(catalog) != nullptr && !is_temporary_id(table.id) && !table.partitioning;
+  if (records_all_events) {
+    using enum TriggerEvent;
+    for (const TriggerEvent event : {kInsert, kUpdate, kDelete, kTruncate}) {
+      table.published_events.add_event(event);
+    }
+  }
   for (const PublicationSchema* schema : catalog.list_objects<PublicationSchema>()) {
     TRY(check_member_columns(editor.get_context(), table, *schema));
     std::optional<TablePublication> publication = find_table_publication(catalog, table, *schema);
@@ -301,7 +346,8 @@ Result<bool> update_published_table(CatalogEditor& editor, TableSchema& table) {
       table.refused_events.bits |= publication->events.bits;
     publications.push_back(std::move(*publication));
   }
-  if (publications.empty()) return std::exchange(table.published_table_id, 0) != 0;
+  if (publications.empty() && !records_all_events)
+    return std::exchange(table.published_table_id, 0) != 0;
 
   PublishedTable description = describe_table(catalog, table);
   description.publications = std::move(publications);
@@ -312,7 +358,7 @@ Result<bool> update_published_table(CatalogEditor& editor, TableSchema& table) {
   if (table.published_table_id != 0 &&
       encode_published_table(TRY(read_published_table(transaction, table.published_table_id))) ==
           encode_published_table(description)) {
-    return false;
+    return table.published_events.bits != old_events.bits;
   }
   table.published_table_id = editor.allocate_id();
   TRY(write_published_table(transaction, table.published_table_id, description));
@@ -320,9 +366,10 @@ Result<bool> update_published_table(CatalogEditor& editor, TableSchema& table) {
 }
 
 Result<void> update_published_tables(CatalogEditor& editor) {
-  const bool has_publication = !editor.get_catalog().list_objects<PublicationSchema>().empty();
+  const bool may_record_changes = !editor.get_catalog().list_objects<PublicationSchema>().empty() ||
+                                  find_full_recording(editor.get_catalog()) != nullptr;
   for (const TableSchema* old_table : editor.get_catalog().list_objects<TableSchema>()) {
-    if (!has_publication && old_table->published_table_id == 0) continue;
+    if (!may_record_changes && old_table->published_table_id == 0) continue;
     TableSchema table = *old_table;
     if (TRY(update_published_table(editor, table))) TRY(editor.put_object(std::move(table)));
   }

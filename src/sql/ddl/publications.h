@@ -9,6 +9,10 @@ namespace quorate {
 Result<void> define_publication(CatalogEditor& editor, const ast::DefinePublication& statement);
 Result<void> drop_publications(CatalogEditor& editor, const ast::DropPublications& statement);
 
+// Returns nullptr unless every table records all its changes, whatever the publications include.
+[[nodiscard]] const ObjectOption* find_full_recording(const Catalog& catalog);
+Result<void> set_full_recording(CatalogEditor& editor, bool is_enabled);
+
 Result<void> set_replica_identity(CatalogEditor& editor, TableSchema table,
                                   const ast::SetReplicaIdentity& action);
 

@@ -43,8 +43,9 @@ class ChangeStream {
   Result<void> send_changes(Lsn start_lsn) {
     std::unique_ptr<Transaction> snapshot = TRY(runner_.begin({}));
     end_lsn_ = TRY(read_feed_header(*snapshot)).end_lsn;
+    context_.set_catalog(TRY(context_.shared.catalogs.get_catalog(*snapshot)));
     snapshot.reset();
-    TRY(plugin_.check_publications());
+    TRY(plugin_.check_publications(*context_.catalog));
     if (start_lsn > end_lsn_) {
       return make_error(ErrorCode::kObjectNotInPrerequisiteState,
                         "requested position {} is beyond the end of the change feed at {}, so it "
@@ -82,7 +83,8 @@ class ChangeStream {
     if (auto catalog = TRY(context_.shared.catalogs.get_catalog(*snapshot));
         catalog.get() != context_.catalog) {
       context_.set_catalog(std::move(catalog));
-      TRY(plugin_.check_publications());
+      TRY(check_replication_privilege(context_));
+      TRY(plugin_.check_publications(*context_.catalog));
     }
     if (status_.sent_lsn >= end_lsn_) return false;
     TRY(read_feed_batch(*snapshot, status_.sent_lsn, [&](const FeedRecord& record) -> Result<bool> {

@@ -42,8 +42,11 @@ class OutputPlugin {
   virtual ~OutputPlugin() = default;
 
   [[nodiscard]] virtual bool has_binary_output() const = 0;
-  // Fails if the consumer cannot follow its publications as the session's catalog defines them.
-  [[nodiscard]] virtual Result<void> check_publications() const { return {}; }
+  // Fails if the consumer cannot follow its publications as catalog defines them. Call it with the
+  // catalog of each snapshot from which changes are read.
+  [[nodiscard]] virtual Result<void> check_publications(const Catalog& /*catalog*/) const {
+    return {};
+  }
   // A transaction without an included change is not shown.
   virtual Result<bool> includes_event(const TableVersion& /*table*/, TriggerEvent /*event*/) {
     return true;

@@ -113,8 +113,12 @@ class Pgoutput final : public OutputPlugin {
 
   [[nodiscard]] bool has_binary_output() const override { return true; }
 
-  [[nodiscard]] Result<void> check_publications() const override {
-    return check_published_names(*context_.catalog, options_.publication_names);
+  [[nodiscard]] Result<void> check_publications(const Catalog& catalog) const override {
+    // Otherwise the consumer would confirm changes that it never got.
+    for (const std::string& name : options_.publication_names) {
+      TRY(resolve_publication(catalog, name));
+    }
+    return check_published_names(catalog, options_.publication_names);
   }
 
   Result<bool> includes_event(const TableVersion& table, TriggerEvent event) override {
@@ -268,10 +272,6 @@ Result<std::unique_ptr<OutputPlugin>> create_pgoutput(SessionContext& context,
   for (const char* name : {"proto_version", "publication_names"}) {
     if (std::ranges::count(options, name, &PluginOption::name) == 0)
       return make_error(ErrorCode::kInvalidParameterValue, R"(option "{}" missing)", name);
-  }
-  // Otherwise a misspelled name would make the consumer confirm changes that it never got.
-  for (const std::string& name : parsed.publication_names) {
-    TRY(resolve_publication(*context.catalog, name));
   }
   return std::make_unique<Pgoutput>(context, std::move(parsed));
 }

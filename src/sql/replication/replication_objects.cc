@@ -120,6 +120,7 @@ struct ChangeQuery {
                         R"(output plugin "{}" produces binary output: use a binary function)",
                         plugin_name);
     }
+    const OutputPlugin& decoding_plugin = *plugin;
     std::int64_t row_count = 0;
     ChangeDecoder decoder(
         context, std::move(plugin),
@@ -138,6 +139,7 @@ struct ChangeQuery {
     };
     const std::unique_ptr<Transaction> snapshot = TRY(context.independent_runner->begin({}));
     TRY(cursor.lease.read_owned_slot(*snapshot));
+    TRY(decoding_plugin.check_publications(*TRY(context.shared.catalogs.get_catalog(*snapshot))));
     while (has_more()) {
       TRY(read_feed_batch(*snapshot, lsn, [&](const FeedRecord& record) -> Result<bool> {
         if (record.end_lsn > end_lsn) {

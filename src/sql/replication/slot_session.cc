@@ -3,8 +3,11 @@
 #include <absl/strings/ascii.h>
 
 #include "sql/context/auxiliary_commit.h"
+#include "sql/ddl/publications.h"
 #include "sql/plan/privileges.h"
+#include "sql/replication/full_recording.h"
 #include "sql/replication/output_plugin.h"
+#include "txn/conflict_error.h"
 #include "txn/feed/feed_batches.h"
 #include "txn/internal_trees.h"
 
@@ -80,31 +83,54 @@ Result<std::vector<ObjectId>> list_published_versions(SessionContext& context,
   return ids;
 }
 
-void warn_of_unpublished_table(SessionContext& context) {
-  for (const TableSchema* table : context.catalog->get_shared_part().list_objects<TableSchema>()) {
-    if (table->published_table_id != 0) continue;
-    context.add_warning(ErrorCode::kWarning,
-                        fmt::format(R"(test_decoding shows only the tables of publications, and )"
-                                    R"(table "{}" is in none)",
-                                    table->name));
-    return;
-  }
-}
-
-// Returns nullopt if another batch was appended first.
-Result<std::optional<CreatedSlot>> try_create_slot(TransactionRunner& runner,
+// Returns nullopt if the snapshot has become outdated, as by another batch.
+Result<std::optional<CreatedSlot>> try_create_slot(SessionContext& context,
                                                    std::unique_ptr<Transaction> snapshot,
                                                    ReplicationSlot slot) {
+  const auto catalog = TRY(context.shared.catalogs.get_catalog(*snapshot));
+  const ObjectOption* const recording = find_full_recording(*catalog);
   const PendingBatch batch = TRY(collect_pending_batch(*snapshot));
   std::optional<CreatedSlot> created({batch.end_lsn, snapshot->export_snapshot()});
   snapshot.reset();
   slot.confirmed_lsn = batch.end_lsn;
   bool is_appended = false;
-  TRY(runner.run_one_shot({}, [&](Transaction& transaction) -> Result<void> {
+  TRY(context.independent_runner->run_one_shot({}, [&](Transaction& transaction) -> Result<void> {
+    is_appended = false;
+    // G7: the drop of another slot may have ended the recording since the snapshot.
+    if (needs_full_recording(slot) &&
+        (recording == nullptr ||
+         !TRY(validate_full_recording(context, transaction, recording->id)))) {
+      return {};
+    }
     is_appended = TRY(try_append_batch(transaction, batch));
     return is_appended ? insert_slot(transaction, slot) : Result<void>();
   }));
   return is_appended ? created : std::nullopt;
+}
+
+Result<CreatedSlot> retry_slot_creation(SessionContext& context, ReplicationSlot slot) {
+  TransactionRunner& runner = *context.independent_runner;
+  // Those for which every writer is known to record changes.
+  std::vector<ObjectId> recorded_versions;
+  for (;; wait_after_lost_batch()) {
+    if (needs_full_recording(slot)) TRY(start_full_recording(context));
+    std::unique_ptr<Transaction> snapshot = TRY(runner.begin(kStrong));
+    if (slot.is_temporary)
+      slot.owner = make_owner(context, get_slot_session(context, *snapshot).token);
+    std::vector<ObjectId> versions = TRY(list_published_versions(context, *snapshot));
+    if (versions == recorded_versions) {
+      std::optional<CreatedSlot> created = TRY(try_create_slot(context, std::move(snapshot), slot));
+      if (!created) continue;
+      return std::move(*created);
+    }
+    // G4: a writer that has yet to apply a publication can still commit without a record.
+    snapshot.reset();
+    TRY(convert_unknown_outcome(runner.run_one_shot({}, [](Transaction& transaction) {
+      transaction.mark_schema_change(kBarrierTree);
+      return Result<void>();
+    })));
+    recorded_versions = std::move(versions);
+  }
 }
 
 }  // namespace
@@ -120,28 +146,10 @@ Result<void> check_replication_privilege(const SessionContext& context) {
 Result<CreatedSlot> create_slot(SessionContext& context, ReplicationSlot slot) {
   TRY(check_slot_name(slot.name));
   TRY(check_plugin_name(slot.plugin_name));
-  TransactionRunner& runner = *context.independent_runner;
-  // Those for which every writer is known to record changes.
-  std::vector<ObjectId> recorded_versions;
-  for (;; wait_after_lost_batch()) {
-    std::unique_ptr<Transaction> snapshot = TRY(runner.begin(kStrong));
-    if (slot.is_temporary)
-      slot.owner = make_owner(context, get_slot_session(context, *snapshot).token);
-    std::vector<ObjectId> versions = TRY(list_published_versions(context, *snapshot));
-    if (versions == recorded_versions) {
-      std::optional<CreatedSlot> created = TRY(try_create_slot(runner, std::move(snapshot), slot));
-      if (!created) continue;
-      if (slot.plugin_name == "test_decoding") warn_of_unpublished_table(context);
-      return std::move(*created);
-    }
-    // G4: a writer that has yet to apply a publication can still commit without a record.
-    snapshot.reset();
-    TRY(convert_unknown_outcome(runner.run_one_shot({}, [](Transaction& transaction) {
-      transaction.mark_schema_change(kBarrierTree);
-      return Result<void>();
-    })));
-    recorded_versions = std::move(versions);
-  }
+  const bool starts_recording = needs_full_recording(slot);
+  Result<CreatedSlot> created = retry_slot_creation(context, std::move(slot));
+  if (!created && starts_recording) end_unused_full_recording(context);
+  return created;
 }
 
 Result<void> drop_slot(SessionContext& context, const std::string& name, bool waits) {
@@ -152,6 +160,7 @@ Result<void> drop_slot(SessionContext& context, const std::string& name, bool wa
           TRY(read_unused_slot(context, transaction, name));
           return erase_slot(transaction, name);
         });
+    if (result) end_unused_full_recording(context);
     if (result || !waits || result.error()->code != ErrorCode::kObjectInUse) return result;
   }
 }
@@ -167,6 +176,12 @@ Result<SlotLease> SlotLease::acquire_slot(SessionContext& context, const std::st
         if (!lease.slot_.is_temporary) lease.slot_.owner = make_owner(context, *lease.token_);
         return write_slot(transaction, lease.slot_);
       })));
+  if (needs_full_recording(lease.slot_) && TRY(start_full_recording(context))) {
+    context.add_warning(ErrorCode::kWarning,
+                        fmt::format(R"(replication slot "{}" is of an earlier release, and shows )"
+                                    "the changes outside publications only from now on",
+                                    name));
+  }
   return lease;
 }
 
@@ -227,11 +242,29 @@ Result<void> close_slot_cursor(SessionContext& context, const std::string& name,
   return entry ? entry.mapped().lease.release_slot(confirmed_lsn) : Result<void>();
 }
 
+Result<void> prepare_slot_commit(SessionContext& context) {
+  if (!context.slot_session) return {};
+  const TransactionManager& manager = context.shared.transaction_manager;
+  const ExecutionState& execution = context.transaction_state.execution;
+  for (auto& [name, cursor] : context.slot_session->cursors) {
+    // Only the end of its epoch takes a slot from an owner, and no commit outlasts that epoch.
+    const std::optional<SlotOwner>& owner = cursor.lease.get_slot().owner;
+    if (!owner || owner->writer_epoch != manager.get_writer_epoch() ||
+        manager.has_ended(owner->writer_epoch)) {
+      return make_conflict_error(fmt::format(R"(the loss of replication slot "{}")", name));
+    }
+    cursor.is_in_commit = execution.has_writing_statement || execution.notifications != nullptr;
+    if (cursor.is_in_commit)
+      TRY(write_slot_position(context.get_shared_transaction(), name, cursor.lsn));
+  }
+  return {};
+}
+
 void close_slot_cursors(SessionContext& context, bool stores_positions) {
   if (!context.slot_session) return;
   for (const auto& [name, cursor] : std::exchange(context.slot_session->cursors, {})) {
     const Result<void> result = cursor.lease.release_slot(stores_positions ? cursor.lsn : 0);
-    if (result || !stores_positions) continue;
+    if (result || !stores_positions || cursor.is_in_commit) continue;
     context.add_warning(ErrorCode::kWarning,
                         fmt::format(R"(replication slot "{}" may repeat changes, because its )"
                                     "position could not be stored: {}",

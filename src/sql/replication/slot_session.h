@@ -63,6 +63,8 @@ struct SlotCursor {
   // Where the next function continues. It is not stored yet, because the transaction can still fail
   // with kSerializationFailure, and its retry needs the same changes.
   Lsn lsn = 0;
+  // The commit of the transaction includes lsn.
+  bool is_in_commit = false;
 };
 
 class SlotSession {
@@ -83,6 +85,10 @@ Result<void> use_slot_cursor(SessionContext& context, const std::string& name,
 // Releases the slot if the session has a cursor of it, and stores confirmed_lsn unless that is
 // older.
 Result<void> close_slot_cursor(SessionContext& context, const std::string& name, Lsn confirmed_lsn);
+
+// G6: call before the commit. Fails with kSerializationFailure if the slot of a cursor may have
+// another owner by now. If the transaction writes, adds the positions to its writes.
+Result<void> prepare_slot_commit(SessionContext& context);
 
 // Releases the slots of all cursors. A position that cannot be stored gives a warning.
 void close_slot_cursors(SessionContext& context, bool stores_positions);

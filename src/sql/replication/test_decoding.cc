@@ -33,6 +33,8 @@ class TestDecoding final : public OutputPlugin {
 
   Result<void> write_row_change(const TableVersion& table, const RowChange& change) override {
     message_ = fmt::format("table {}: {}:", format_table_name(table), get_event_name(change.event));
+    if (change.event == TriggerEvent::kDelete && table.identity_columns.empty())
+      return send_message(message_ + " (no-tuple-data)");
     const bool has_both_rows = !change.old_row.empty() && !change.new_row.empty();
     if (has_both_rows) message_ += " old-key:";
     TRY(append_row(table, change.old_row, /*skips_nulls=*/true));

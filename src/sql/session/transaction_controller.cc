@@ -538,8 +538,10 @@ Result<void> TransactionController::commit() {
 
 Result<void> TransactionController::roll_back() {
   Result<void> result = publish_rollback(/*is_ending=*/true);
-  // As in PostgreSQL, a client that never commits still consumes its slots.
-  const bool stores_positions = result && state_.status != TransactionStatus::kFailed;
+  // As in PostgreSQL, a client that never commits still consumes its slots. The retry of a
+  // conflict needs the same changes, also after a ROLLBACK TO.
+  const bool stores_positions =
+      result && state_.status != TransactionStatus::kFailed && !state_.has_lost;
   end_transaction(/*is_committed=*/false);
   close_slot_cursors(context_, stores_positions);
   return result;
@@ -563,7 +565,7 @@ Result<void> TransactionController::fail(bool has_lost) {
   if (!state_.execution.has_savepoint || state_.status == TransactionStatus::kIdle)
     result = publish_rollback(/*is_ending=*/true);
   context_.freezer.record_statement_failure();
-  if (has_lost || !state_.execution.has_savepoint || state_.status == TransactionStatus::kIdle)
+  if (!state_.execution.has_savepoint || state_.status == TransactionStatus::kIdle)
     close_slot_cursors(context_, /*stores_positions=*/false);
   if (state_.status == TransactionStatus::kIdle) {
     end_transaction(/*is_committed=*/false);
@@ -655,6 +657,7 @@ Result<void> TransactionController::prepare_commit() {
   }
   TRY(check_replaced_counters(context_));
   TRY(validate_locks());
+  TRY(prepare_slot_commit(context_));
   if (!context_.changes.is_empty())
     context_.changes.finish_record(*context_.transaction, context_.read_clock());
   if (state_.execution.notifications) TRY(write_notifications());

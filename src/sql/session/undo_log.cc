@@ -4,6 +4,7 @@
 
 #include "sql/context/notification_listener.h"
 #include "sql/context/temporary_objects.h"
+#include "sql/replication/slot_session.h"
 #include "txn/waiting/row_waiter.h"
 
 namespace quorate {
@@ -147,6 +148,27 @@ struct NotificationEntry {
   std::size_t change_count = 0;
 };
 
+// The changes that a slot has returned since are discarded with the writes that copied them.
+struct SlotEntry {
+  void save_state(SessionParts parts) {
+    lsns.clear();
+    if (!parts.context.slot_session) return;
+    for (const auto& [name, cursor] : parts.context.slot_session->cursors) {
+      lsns.emplace(name, cursor.lsn);
+    }
+  }
+  void roll_back(SessionParts parts) const {
+    if (!parts.context.slot_session) return;
+    for (auto& [name, cursor] : parts.context.slot_session->cursors) {
+      const auto saved = lsns.find(name);
+      cursor.lsn = std::max(cursor.lease.get_slot().confirmed_lsn,
+                            saved == lsns.end() ? Lsn{0} : saved->second);
+    }
+  }
+
+  std::map<std::string, Lsn> lsns;
+};
+
 // As in PostgreSQL, a rollback restores neither sequences nor the random generator.
 struct GeneratorEntry {
   static void reset_execution(SessionParts parts) {
@@ -187,7 +209,7 @@ struct UndoLog::Mark {
   std::string name;
   // In the order of undoing. Portals come first, because their cursors read the writes.
   std::tuple<PortalEntry, WriteEntry, TemporaryEntry, SettingEntry, SchemaEntry, ConstraintEntry,
-             LockEntry, NotificationEntry, GeneratorEntry, StatusEntry, RequestEntry>
+             LockEntry, NotificationEntry, SlotEntry, GeneratorEntry, StatusEntry, RequestEntry>
       entries;
 };
 

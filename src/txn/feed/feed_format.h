@@ -34,6 +34,8 @@ inline constexpr TreeId kFeedHeaderTree{(std::uint64_t{1} << 32U) + 514};
 inline constexpr TreeId kFeedBatchTree{(std::uint64_t{1} << 32U) + 515};
 // Maps a name to a ReplicationSlot.
 inline constexpr TreeId kReplicationSlotTree{(std::uint64_t{1} << 32U) + 516};
+// Maps the name of a slot to the Lsn that a client's transaction has stored with its own writes.
+inline constexpr TreeId kSlotPositionTree{(std::uint64_t{1} << 32U) + 518};
 
 inline constexpr std::uint32_t kMaxLaneCount = 16'384;
 

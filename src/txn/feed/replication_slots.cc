@@ -16,12 +16,15 @@ bool has_ended(const TransactionServices& services, const SlotOwner& owner) {
 
 // Returns the current state of a stored slot.
 Result<std::optional<ReplicationSlot>> decode_slot(Transaction& transaction,
-                                                   std::string_view encoding) {
+                                                   std::string_view encoding,
+                                                   ReadMode position_mode) {
   ReplicationSlot slot = TRY(decode<ReplicationSlot>(encoding));
   if (slot.format_version != kFeedFormatVersion) {
     return make_error(ErrorCode::kDataCorrupted, R"(replication slot "{}" has format version {})",
                       slot.name, slot.format_version);
   }
+  if (const auto position = TRY(transaction.get(kSlotPositionTree, slot.name, position_mode)))
+    slot.confirmed_lsn = std::max(slot.confirmed_lsn, TRY(decode<Lsn>(*position)));
   const TransactionServices& services = get_services(transaction);
   const MonitorScope lock = services.writer.acquire_lock();
   const bool has_other_history = slot.history_id != get_history_id(transaction);
@@ -39,13 +42,12 @@ struct StoredSlot {
   std::optional<ReplicationSlot> current_state;
 };
 
-Result<std::vector<StoredSlot>> list_stored_slots(Transaction& transaction) {
+Result<std::vector<StoredSlot>> list_stored_slots(Transaction& transaction, ReadMode mode) {
   std::vector<StoredSlot> slots;
-  const auto cursor =
-      transaction.scan(kReplicationSlotTree, {}, ScanDirection::kForward, ReadMode::kSnapshot);
+  const auto cursor = transaction.scan(kReplicationSlotTree, {}, ScanDirection::kForward, mode);
   while (TRY(cursor->advance())) {
     slots.push_back({std::string(cursor->get_key()), std::string(cursor->get_value()),
-                     TRY(decode_slot(transaction, cursor->get_value()))});
+                     TRY(decode_slot(transaction, cursor->get_value(), mode))});
   }
   return slots;
 }
@@ -62,12 +64,13 @@ std::uint64_t get_history_id(Transaction& transaction) {
 Result<std::optional<ReplicationSlot>> find_slot(Transaction& transaction, std::string_view name) {
   const auto encoding = TRY(transaction.get(kReplicationSlotTree, name, ReadMode::kSnapshot));
   if (!encoding) return std::nullopt;
-  return decode_slot(transaction, *encoding);
+  // G6: the previous owner may have committed a position after this snapshot.
+  return decode_slot(transaction, *encoding, ReadMode::kValidated);
 }
 
-Result<std::vector<ReplicationSlot>> list_slots(Transaction& transaction) {
+Result<std::vector<ReplicationSlot>> list_slots(Transaction& transaction, ReadMode mode) {
   std::vector<ReplicationSlot> slots;
-  for (StoredSlot& stored : TRY(list_stored_slots(transaction))) {
+  for (StoredSlot& stored : TRY(list_stored_slots(transaction, mode))) {
     if (stored.current_state) slots.push_back(std::move(*stored.current_state));
   }
   return slots;
@@ -92,14 +95,20 @@ Result<void> write_slot(Transaction& transaction, const ReplicationSlot& slot) {
   return transaction.put(kReplicationSlotTree, slot.name, encode(slot));
 }
 
+Result<void> write_slot_position(Transaction& transaction, std::string_view name, Lsn lsn) {
+  return transaction.write_derived(kSlotPositionTree, name, encode(lsn));
+}
+
 Result<void> erase_slot(Transaction& transaction, std::string_view name) {
   get_feed_state(transaction).is_used = true;
   TRY(transaction.erase(kReplicationSlotTree, name));
+  TRY(transaction.erase(kSlotPositionTree, name));
   return {};
 }
 
 Result<void> store_current_slot_states(Transaction& transaction) {
-  for (const auto& [name, encoding, slot] : TRY(list_stored_slots(transaction))) {
+  for (const auto& [name, encoding, slot] :
+       TRY(list_stored_slots(transaction, ReadMode::kSnapshot))) {
     if (!slot) {
       TRY(erase_slot(transaction, name));
     } else if (encode(*slot) != encoding) {

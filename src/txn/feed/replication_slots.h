@@ -74,12 +74,16 @@ std::uint64_t get_history_id(Transaction& transaction);
 // Both show the current state, which FeedMaintainer stores later: a slot of another history is
 // invalid (G5), an owner that has ended is absent, and so is its temporary slot.
 Result<std::optional<ReplicationSlot>> find_slot(Transaction& transaction, std::string_view name);
-Result<std::vector<ReplicationSlot>> list_slots(Transaction& transaction);
+Result<std::vector<ReplicationSlot>> list_slots(Transaction& transaction,
+                                                ReadMode mode = ReadMode::kSnapshot);
 
 // The same transaction must call try_append_batch for a batch that ends at slot.confirmed_lsn.
 // Fails with kDuplicateObject or kConfigurationLimitExceeded.
 Result<void> insert_slot(Transaction& transaction, ReplicationSlot slot);
 Result<void> write_slot(Transaction& transaction, const ReplicationSlot& slot);
+// G6: advances the slot to lsn if transaction commits. This reads nothing, so the snapshot may be
+// older than the slot's last change. The caller must own the slot in the epoch of transaction.
+Result<void> write_slot_position(Transaction& transaction, std::string_view name, Lsn lsn);
 Result<void> erase_slot(Transaction& transaction, std::string_view name);
 
 // Stores the current state of each slot whose stored one differs.

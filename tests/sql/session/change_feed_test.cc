@@ -20,6 +20,15 @@ class ChangeFeedTest : public SessionFixture {
   }
 
   Transcript get_changes() { return peer_.select_rows(kGetChanges); }
+
+  // Returns the first byte of each message of the pgoutput slot "binary".
+  Transcript peek_message_types(std::string_view publication_name) {
+    return peer_.select_rows(fmt::format(
+        "SELECT coalesce(string_agg(chr(get_byte(data, 0)), ''), '') FROM "
+        "pg_logical_slot_peek_binary_changes('binary', NULL, NULL, 'proto_version', '1', "
+        "'publication_names', '{}')",
+        publication_name));
+  }
 };
 
 TEST_F(ChangeFeedTest, RolledBackChangesAreAbsent) {
@@ -69,7 +78,56 @@ TEST_F(ChangeFeedTest, RetryOfAFailedTransactionGetsTheSameChanges) {
   EXPECT_THAT(session_.execute_query(consume + "; SELECT 1 / 0").back(), "ERROR 22012");
   session_.run_statements(consume);
   EXPECT_THAT(session_.select_rows("SELECT count(*) FROM audit"), has_responses("3"));
-  EXPECT_THAT(get_changes(), has_responses());
+  EXPECT_THAT(
+      get_changes(),
+      has_responses("BEGIN", "table public.audit: INSERT: line[text]:'BEGIN'",
+                    fmt::format("table public.audit: INSERT: line[text]:'{}'", format_insertion(1)),
+                    "table public.audit: INSERT: line[text]:'COMMIT'", "COMMIT"));
+}
+
+TEST_F(ChangeFeedTest, PositionIsPartOfTheCommit) {
+  session_.run_statements("CREATE TABLE audit (line text); INSERT INTO t VALUES (1)");
+  // The second kind of transaction writes private leaves.
+  for (const char* sql : {"SELECT 1", "CREATE TABLE other ()"}) {
+    const Transcript lsn = session_.select_rows("SELECT pg_current_wal_lsn()");
+    session_.run_statements("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE audit");
+    session_.run_statements(fmt::format("INSERT INTO audit {}; {}", kGetChanges, sql));
+    // The release of the slot follows the commit.
+    Transcript stored_lsn;
+    run_before_commit(
+        [&] {
+          stored_lsn = peer_.select_rows("SELECT confirmed_flush_lsn FROM pg_replication_slots");
+        },
+        /*skipped_count=*/1);
+    session_.run_statements("COMMIT");
+    EXPECT_EQ(stored_lsn, lsn) << sql;
+  }
+}
+
+TEST_F(ChangeFeedTest, CommitFailsAfterItsWriterHasLostTheSlot) {
+  session_.run_statements("CREATE TABLE audit (line text); INSERT INTO t VALUES (1)");
+  session_.run_statements("BEGIN ISOLATION LEVEL READ COMMITTED");
+  EXPECT_EQ(session_.select_rows(kGetChanges).size(), 3);
+  writer_.end_epoch();
+  EXPECT_EQ(get_changes().size(), 3);
+  session_.run_statements("INSERT INTO audit VALUES ('copied')");
+  EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("ERROR 40001"));
+}
+
+TEST_F(ChangeFeedTest, ConflictInASavepointKeepsThePositionOnlyForACommit) {
+  session_.run_statements("CREATE TABLE audit (line text); INSERT INTO t VALUES (1)");
+  session_.run_statements("CREATE SEQUENCE numbers");
+  const std::string consume =
+      fmt::format("INSERT INTO audit {} WHERE data LIKE '%INSERT: id%'", kGetChanges);
+  for (const char* end : {"ROLLBACK", "COMMIT"}) {
+    session_.run_statements("BEGIN ISOLATION LEVEL REPEATABLE READ");
+    session_.run_statements(consume + "; SAVEPOINT s");
+    writer_.fails_next_commit = true;
+    EXPECT_EQ(session_.execute_query("SELECT nextval('numbers')").back(), "ERROR 40001");
+    session_.run_statements(fmt::format("ROLLBACK TO s; {}", end));
+  }
+  EXPECT_THAT(session_.select_rows("TABLE audit"), has_responses(format_insertion(1)));
+  EXPECT_THAT(get_changes(), testing::Not(testing::Contains(format_insertion(1))));
 }
 
 TEST_F(ChangeFeedTest, TransactionOwnsAConsumedSlotUntilItsRollback) {
@@ -99,6 +157,8 @@ TEST_F(ChangeFeedTest, EachChangeHasTheDefinitionOfItsTime) {
 }
 
 TEST_F(ChangeFeedTest, OnlyPublishedTablesAndEventsAreRecorded) {
+  session_.run_statements("SELECT pg_create_logical_replication_slot('binary', 'pgoutput')");
+  session_.run_statements("SELECT pg_drop_replication_slot('slot')");
   const Transcript lsn = session_.select_rows("SELECT pg_current_wal_lsn()");
   session_.run_statements("CREATE TABLE other (id int); INSERT INTO other VALUES (1)");
   session_.run_statements("ALTER PUBLICATION p SET (publish = 'delete'); INSERT INTO t VALUES (1)");
@@ -106,8 +166,65 @@ TEST_F(ChangeFeedTest, OnlyPublishedTablesAndEventsAreRecorded) {
   EXPECT_EQ(session_.select_rows("SELECT pg_current_wal_lsn()"), lsn);
   session_.run_statements(
       "CREATE PUBLICATION p FOR ALL TABLES; CREATE TABLE new AS SELECT 1 AS id");
-  EXPECT_THAT(get_changes(),
-              has_responses("BEGIN", "table public.new: INSERT: id[integer]:1", "COMMIT"));
+  EXPECT_THAT(peek_message_types("p"), has_responses("BRIC"));
+}
+
+TEST_F(ChangeFeedTest, TestDecodingShowsEveryTableAndEvent) {
+  session_.run_statements("SELECT pg_drop_replication_slot('slot')");
+  session_.run_statements(
+      "ALTER PUBLICATION p SET (publish = 'delete'); CREATE TABLE keyless (id int)");
+  for (const char* name : {"slot", "other"}) {
+    session_.run_statements(
+        fmt::format("SELECT pg_create_logical_replication_slot('{}', 'test_decoding')", name));
+  }
+  session_.run_statements("SELECT pg_create_logical_replication_slot('binary', 'pgoutput')");
+  session_.run_statements("SELECT pg_drop_replication_slot('other')");
+  session_.run_statements(
+      "INSERT INTO t VALUES (1); INSERT INTO keyless VALUES (2); UPDATE keyless SET id = 3; "
+      "DELETE FROM keyless; TRUNCATE keyless; CREATE TABLE new AS SELECT 4 AS id; "
+      "CREATE TEMPORARY TABLE private AS SELECT 5 AS id");
+  EXPECT_THAT(peek_message_types("p"), has_responses(""));
+  EXPECT_THAT(get_changes(), has_responses("BEGIN", format_insertion(1),
+                                           "table public.keyless: INSERT: id[integer]:2",
+                                           "table public.keyless: UPDATE: id[integer]:3",
+                                           "table public.keyless: DELETE: (no-tuple-data)",
+                                           "table public.keyless: TRUNCATE: (no-flags)",
+                                           "table public.new: INSERT: id[integer]:4", "COMMIT"));
+}
+
+TEST_F(ChangeFeedTest, EarlierChangesFollowTheRenamingOfTheirPublication) {
+  session_.run_statements("SELECT pg_create_logical_replication_slot('binary', 'pgoutput')");
+  for (const char* sql : {"INSERT INTO t VALUES (1)", "ALTER TABLE t ADD note text",
+                          "ALTER PUBLICATION p RENAME TO q", "INSERT INTO t VALUES (2)",
+                          "ALTER PUBLICATION q RENAME TO r", "CREATE PUBLICATION p"}) {
+    session_.run_statements(sql);
+  }
+  EXPECT_THAT(peek_message_types("r"), has_responses("BRICBRIC"));
+  EXPECT_THAT(peek_message_types("p"), has_responses("BRIC"));
+}
+
+TEST_F(ChangeFeedTest, OldSnapshotDoesNotHideTheRenamingOfAPublication) {
+  session_.run_statements("SELECT pg_create_logical_replication_slot('binary', 'pgoutput')");
+  session_.run_statements("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t");
+  peer_.run_statements("ALTER PUBLICATION p RENAME TO q");
+  peer_.run_statements("INSERT INTO t VALUES (1)");
+  EXPECT_EQ(session_
+                .execute_query("SELECT FROM pg_logical_slot_get_binary_changes('binary', NULL, "
+                               "NULL, 'proto_version', '1', 'publication_names', 'p')")
+                .back(),
+            "ERROR 42704");
+}
+
+TEST_F(ChangeFeedTest, RollbackToASavepointRestoresThePosition) {
+  session_.run_statements("INSERT INTO t VALUES (1)");
+  session_.run_statements("BEGIN");
+  EXPECT_EQ(session_.select_rows(kGetChanges).size(), 3);
+  peer_.run_statements("INSERT INTO t VALUES (2)");
+  session_.run_statements("SAVEPOINT s");
+  EXPECT_EQ(session_.select_rows(kGetChanges).size(), 3);
+  EXPECT_EQ(session_.execute_query("SELECT 1 / 0").back(), "ERROR 22012");
+  session_.run_statements("ROLLBACK TO s; COMMIT");
+  EXPECT_THAT(get_changes(), has_responses("BEGIN", format_insertion(2), "COMMIT"));
 }
 
 TEST_F(ChangeFeedTest, LimitsEndAtWholeTransactions) {

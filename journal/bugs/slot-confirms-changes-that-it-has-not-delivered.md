@@ -1,0 +1,43 @@
+# A slot confirms changes that it has not delivered
+
+## Found by
+
+An independent model tester, scripts `renamed_publication_skips_changes.py` and
+`test_decoding_omits_unpublished_table.py`.
+
+## Symptom
+
+After `ALTER PUBLICATION ... RENAME`, a running consumer skipped the later commits, and a stopped one
+the earlier commits. A `test_decoding` slot omitted every table outside the publications.
+
+## Cause
+
+Each stored version of a table names its publications, and a stream checked only at its start that
+its names exist. The SQL functions checked them in the catalog of the caller's snapshot, but read the
+feed at the newest one. Only published tables recorded their changes.
+
+## Fix
+
+The names are checked in the catalog of each snapshot from which changes are read, so a renamed or
+dropped publication gives `42704`. A renaming adds the new name to the stored versions. Publication
+ids in those versions would have left the versions of release 0.4.0 unmatched.
+
+While a `test_decoding` slot exists, an option of the database makes every table record all its
+changes (G7). It adds no publication, so no update is refused for lack of a replica identity. Refusing
+the slot unless all tables are published would have broken the consumers of one published table. A slot
+of release 0.4.0 starts the recording at its first use, with a warning.
+
+## Cost
+
+Beside a `test_decoding` slot, each commit costs as much as one on a published table. Creating the
+first such slot and dropping the last one are schema changes, which can fail open transactions with
+`40001`. So `feed_cleanup_fails_drop_table.py`, which drops a slot beside an open `DROP TABLE`, now uses
+`pgoutput`, as does `ChangeFeedTest.OnlyPublishedTablesAndEventsAreRecorded`.
+
+A renaming reads every stored version. If two publications exchange their names, a lagging consumer
+gets the earlier changes of both.
+
+## Test
+
+`ChangeFeedTest.TestDecodingShowsEveryTableAndEvent`, `EarlierChangesFollowTheRenamingOfTheirPublication`
+and `OldSnapshotDoesNotHideTheRenamingOfAPublication`, and both scripts in `tests/regressions`.
