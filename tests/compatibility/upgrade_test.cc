@@ -157,6 +157,59 @@ TEST_P(RepositoryWithoutEpochIdsTest, FirstBackupAfterTheUpgradeIsFull) {
 
 INSTANTIATE_TEST_SUITE_P(Releases, RepositoryWithoutEpochIdsTest, testing::Values("9e4685c"));
 
+// See create_key_marker_fixture.
+class KeyMarkerTest : public ReleasedRepositoryTest {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(extract_fixture("key_marker_repository.tar.xz", directory_.get_path()));
+  }
+
+  // The writer reads its spill lists twice a second.
+  void expect_running_writer() {
+    SqlClient client(cluster_.get_dsn(0));
+    EXPECT_EQ(client.execute("SELECT pg_sleep(3)"), "");
+    EXPECT_EQ(client.execute("DELETE FROM hubs_1 WHERE code_1 < 5 RETURNING code_2"), "4");
+    EXPECT_TRUE(is_success(cluster_.run_command("verify", {"--tables"})));
+  }
+};
+
+TEST_P(KeyMarkerTest, DataDirectoriesOpen) {
+  ASSERT_NO_FATAL_FAILURE(start_released_cluster("key_marker_cluster.tar.xz"));
+  expect_running_writer();
+}
+
+TEST_P(KeyMarkerTest, BackupRestores) {
+  ASSERT_TRUE(is_success(restore_into(cluster_)));
+  expect_running_writer();
+}
+
+INSTANTIATE_TEST_SUITE_P(Releases, KeyMarkerTest, testing::Values("ef5b437"));
+
+using InvalidRedoTest = ReleasedRepositoryTest;
+
+// The fixture is the cluster in which regressions/reload_commits_stale_spilled_page.py made the
+// root of an index unreadable, without the tables `parcels` and `scans`.
+TEST_P(InvalidRedoTest, ReindexRepairsVerificationAndBackups) {
+  ASSERT_NO_FATAL_FAILURE(start_released_cluster("invalid_redo_cluster.tar.xz"));
+  std::filesystem::remove_all(repository_);
+  const std::vector<std::string> backup_command = {"backup", "--data-dir", cluster_.get_directory(),
+                                                   "--repository", repository_};
+  EXPECT_FALSE(cluster_.run_command("verify", {}));
+  EXPECT_FALSE(run_quorate(backup_command));
+
+  SqlClient(cluster_.get_dsn(0)).execute_checked("REINDEX TABLE events");
+  ASSERT_TRUE(wait_for_equal_replicas());
+  EXPECT_TRUE(is_success(cluster_.run_command("verify", {"--tables"})));
+  ASSERT_TRUE(is_success(run_quorate(backup_command)));
+  LocalCluster target;
+  ASSERT_TRUE(is_success(restore_into(target)));
+  EXPECT_EQ(SqlClient(target.get_dsn(0))
+                .execute("SELECT count(*) FROM events WHERE created_at > '2020-01-01'"),
+            "32000");
+}
+
+INSTANTIATE_TEST_SUITE_P(Releases, InvalidRedoTest, testing::Values("ac15da91"));
+
 using ReleasedCatalogTest = UpgradeTest;
 
 // See catalog.sql.
