@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/overloaded.h"
+#include "sql/binder/binder.h"
 #include "sql/catalog/extensions.h"
 #include "sql/ddl/relation_references.h"
 #include "sql/ddl/stored_expression.h"
@@ -82,7 +83,7 @@ class DependencyCollector {
 
   Result<void> add_expression(Dependency::Part part, const auto& definition, std::string_view sql) {
     for (const ObjectId id : TRY(list_named_objects(catalog_, sql))) {
-      output_.push_back({owner_, part, definition.id, definition.name, id});
+      output_.push_back({owner_, part, definition.id, definition.name, id, sql});
     }
     return {};
   }
@@ -113,7 +114,36 @@ Result<void> append_dependencies(const Catalog& catalog, std::vector<Dependency>
   return {};
 }
 
+// Returns whether the name of the routine or extension id can stand for another function in a call.
+bool has_ambiguous_name(const Catalog& catalog, ObjectId id) {
+  if (const auto* routine = catalog.find_object<RoutineSchema>(id))
+    return catalog.list_routines(catalog.get_namespace_of(id), routine->name).size() > 1;
+  return catalog.find_object<ExtensionSchema>(id) != nullptr;
+}
+
 }  // namespace
+
+Result<bool> is_exact_dependency(StatementContext& context, const Dependency& dependency) {
+  if (dependency.sql.empty() || !has_ambiguous_name(*context.catalog, dependency.referenced_id))
+    return true;
+  const StoredSqlScope stored_sql(context);
+  const ast::Expression root = TRY(parse_stored_expression(dependency.sql));
+  const auto* type = std::get_if<TypeSchema>(dependency.owner);
+  const TableSchema value_table = type != nullptr ? type->make_value_table() : TableSchema();
+  const auto* owner_table = std::get_if<TableSchema>(dependency.owner);
+  const TableSchema& table = owner_table != nullptr ? *owner_table : value_table;
+  BindingTrace trace;
+  TRY(dependency.part == kTrigger
+          ? bind_trigger_condition(root, context, table, &trace)
+          : bind_row_expression(root, context, &table, {}, "a stored expression", &trace));
+  return std::ranges::count(trace.named_objects, dependency.referenced_id) > 0;
+}
+
+Result<std::vector<Dependency>> list_dependents(const Catalog& catalog, ObjectId id) {
+  std::vector<Dependency> dependencies = TRY(list_dependencies(catalog));
+  std::erase_if(dependencies, [&](const Dependency& other) { return other.referenced_id != id; });
+  return dependencies;
+}
 
 Result<std::vector<ObjectId>> list_named_objects(const Catalog& catalog, std::string_view sql) {
   if (sql.empty()) return {};

@@ -3,7 +3,7 @@
 #include <string_view>
 #include <vector>
 
-#include "sql/catalog/catalog.h"
+#include "sql/catalog/statement_context.h"
 
 // What the parts of tables, types and routines depend on: the types of their columns, and the
 // relations, types, routines, schemas and extensions that their expressions name. DROP, pg_depend
@@ -31,7 +31,13 @@ struct Dependency {
   ObjectId part_id = 0;
   std::string_view part_name;
   ObjectId referenced_id = 0;
+  // The expression that names the object, or empty. If it calls a function, referenced_id is only a
+  // candidate: see is_exact_dependency.
+  std::string_view sql{};
 };
+
+// Returns false if the expression of dependency calls another function of the same name instead.
+Result<bool> is_exact_dependency(StatementContext& context, const Dependency& dependency);
 
 // Returns the existing objects that the calls, casts and literals of a stored expression name. sql
 // may be empty.
@@ -39,6 +45,9 @@ Result<std::vector<ObjectId>> list_named_objects(const Catalog& catalog, std::st
 
 // Lists those of each owner in the order of Part.
 Result<std::vector<Dependency>> list_dependencies(const Catalog& catalog);
+
+// Returns those whose referenced_id is id.
+Result<std::vector<Dependency>> list_dependents(const Catalog& catalog, ObjectId id);
 
 // Returns the ids that object, of any kind, depends on or stores. They can repeat.
 Result<std::vector<ObjectId>> list_referenced_ids(const Catalog& catalog,

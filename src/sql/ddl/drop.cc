@@ -182,8 +182,15 @@ class ObjectDropper {
     // An index and a view can name each other.
     if (!dropped_ids_.insert(index.id).second) return {};
     for (const ObjectId id : list_partition_ids(editor_.get_table(table_id))) {
-      if (const IndexSchema* counterpart = find_inheriting_index(editor_.get_table(id), index.id))
-        TRY(drop_index(id, *counterpart));
+      const TableSchema& partition = editor_.get_table(id);
+      const IndexSchema* counterpart = find_inheriting_index(partition, index.id);
+      if (counterpart == nullptr) continue;
+      if (counterpart->is_constraint() && !index.is_constraint()) {
+        TRY(check_dependent(
+            id, fmt::format("constraint {} on table {}", counterpart->name, partition.name),
+            "index " + index.name));
+      }
+      TRY(drop_index(id, *counterpart));
     }
     for (const ForeignKeyReference& reference :
          editor_.get_catalog().get_referencing_keys(table_id)) {
@@ -230,9 +237,18 @@ class ObjectDropper {
                         "the drop cascades through a chain of more than {} indexes and types",
                         kMaxDepth);
     }
-    for (const Dependency& dependency : TRY(list_dependencies(editor_.get_catalog()))) {
+    // Each expression is bound before the loop below drops what it may name.
+    std::vector<Dependency> dependencies;
+    for (const Dependency& dependency : TRY(list_dependents(editor_.get_catalog(), id))) {
       const ObjectId owner_id = get_object_id(*dependency.owner);
-      if (dependency.referenced_id != id || dropped_ids_.contains(owner_id)) continue;
+      if (dropped_ids_.contains(owner_id)) continue;
+      if (targets_.contains(owner_id) ||
+          TRY(is_exact_dependency(editor_.get_context(), dependency)))
+        dependencies.push_back(dependency);
+    }
+    for (const Dependency& dependency : dependencies) {
+      const ObjectId owner_id = get_object_id(*dependency.owner);
+      if (dropped_ids_.contains(owner_id)) continue;
       const Catalog& catalog = editor_.get_catalog();
       if (const auto* type = catalog.find_object<TypeSchema>(owner_id)) {
         TRY(drop_type_part(*type, dependency, description));

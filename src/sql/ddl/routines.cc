@@ -165,11 +165,12 @@ Result<void> check_replacement(const RoutineSchema& old, const RoutineSchema& ro
 }
 
 // Returns whether stored SQL, which is resolved at each use, calls routine by name.
-Result<bool> is_named_by_stored_sql(const Catalog& catalog, const RoutineSchema& routine) {
+Result<bool> is_named_by_stored_sql(StatementContext& context, const RoutineSchema& routine) {
   if (routine.kind == RoutineKind::kTriggerFunction) return false;
-  return !list_dependent_views(catalog, routine.id).empty() ||
-         std::ranges::count(TRY(list_dependencies(catalog)), routine.id,
-                            &Dependency::referenced_id) > 0;
+  for (const Dependency& dependency : TRY(list_dependents(*context.catalog, routine.id))) {
+    if (TRY(is_exact_dependency(context, dependency))) return true;
+  }
+  return !list_dependent_views(*context.catalog, routine.id).empty();
 }
 
 const RoutineSchema* find_same_signature(const Catalog& catalog, ObjectId namespace_id,
@@ -189,8 +190,9 @@ Failure make_duplicate_error(const RoutineSchema& routine) {
 
 // Fails if routine could take over a stored call of another one. old is its previous version, or
 // null.
-Result<void> check_no_captured_call(const Catalog& catalog, ObjectId namespace_id,
+Result<void> check_no_captured_call(StatementContext& context, ObjectId namespace_id,
                                     const RoutineSchema& routine, const RoutineSchema* old) {
+  const Catalog& catalog = *context.catalog;
   for (const RoutineSchema* other :
        catalog.list_routines(catalog.get_namespace_name(namespace_id), routine.name)) {
     bool competes = false;
@@ -198,7 +200,7 @@ Result<void> check_no_captured_call(const Catalog& catalog, ObjectId namespace_i
       competes |= routine.accepts_argument_count(count) && other->accepts_argument_count(count) &&
                   (old == nullptr || !old->accepts_argument_count(count));
     }
-    if (!competes || !TRY(is_named_by_stored_sql(catalog, *other))) continue;
+    if (!competes || !TRY(is_named_by_stored_sql(context, *other))) continue;
     return make_error(ErrorCode::kFeatureNotSupported,
                       "overloading {} with as many arguments is not supported while a view, "
                       "default or constraint calls it",
@@ -266,7 +268,7 @@ Result<void> create_routine(CatalogEditor& editor, const ast::CreateRoutine& sta
     routine.is_public = old->is_public;
     routine.comment = old->comment;
   }
-  TRY(check_no_captured_call(editor.get_catalog(), namespace_id, routine, old));
+  TRY(check_no_captured_call(editor.get_context(), namespace_id, routine, old));
   routine.id = old != nullptr ? old->id : TRY(editor.allocate_member_id(namespace_id));
   editor.get_result().routine_id = routine.id;
   return editor.put_object(std::move(routine));
@@ -281,8 +283,8 @@ Result<void> alter_routine(CatalogEditor& editor, const ast::AlterRoutine& state
     const ObjectId namespace_id = catalog.get_namespace_id_of(routine.id);
     if (find_same_signature(catalog, namespace_id, routine) != nullptr)
       return make_duplicate_error(routine);
-    TRY(check_no_captured_call(catalog, namespace_id, routine, nullptr));
-    if (TRY(is_named_by_stored_sql(catalog, routine))) {
+    TRY(check_no_captured_call(editor.get_context(), namespace_id, routine, nullptr));
+    if (TRY(is_named_by_stored_sql(editor.get_context(), routine))) {
       return make_error(
           ErrorCode::kFeatureNotSupported,
           "renaming a function that a view, default or constraint calls is not supported");

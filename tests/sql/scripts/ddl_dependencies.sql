@@ -155,3 +155,33 @@ SELECT count(granted) FROM pg_locks WHERE locktype = 'advisory';
 
 -- errors
 CREATE TABLE public.pg_locks ();
+
+-- An expression depends only on the overload that it calls.
+CREATE FUNCTION to_grams(int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1 * 1000';
+CREATE FUNCTION to_grams(text) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1::int * 1000';
+CREATE FUNCTION to_grams(date) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 0';
+CREATE FUNCTION to_grams(boolean) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 0';
+CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+CREATE FUNCTION get_tare(grams int DEFAULT to_grams(2)) RETURNS int LANGUAGE sql AS 'SELECT $1';
+CREATE DOMAIN grams AS int DEFAULT to_grams(1);
+CREATE TABLE weighings (weight grams, tare int DEFAULT to_grams(3) CHECK (to_grams(tare) > 0), label text CHECK (to_grams(label) > 0));
+CREATE TRIGGER skip_heavy BEFORE INSERT ON weighings FOR EACH ROW WHEN (to_grams(NEW.tare) = 9000) EXECUTE FUNCTION skip_row();
+DROP FUNCTION to_grams(date);
+ALTER FUNCTION to_grams(boolean) RENAME TO to_nothing;
+DROP FUNCTION to_grams(text) CASCADE;
+INSERT INTO weighings (label) VALUES ('-1') RETURNING *, get_tare();
+INSERT INTO weighings (tare) VALUES (9) RETURNING *;
+
+-- errors
+INSERT INTO weighings (tare) VALUES (-1);
+DROP FUNCTION to_grams(int);
+
+-- A routine can have the name of an extension's function.
+CREATE SCHEMA own_functions;
+CREATE FUNCTION own_functions.gen_salt(int) RETURNS int LANGUAGE sql AS 'SELECT $1';
+CREATE TABLE salted (salt int CHECK (own_functions.gen_salt(salt) > 0));
+CREATE EXTENSION IF NOT EXISTS pgcrypto;
+DROP EXTENSION pgcrypto CASCADE;
+
+-- errors
+INSERT INTO salted VALUES (0);
