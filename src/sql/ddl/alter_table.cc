@@ -7,6 +7,7 @@
 #include "sql/catalog/default_format_scope.h"
 #include "sql/ddl/column_type.h"
 #include "sql/ddl/constraints.h"
+#include "sql/ddl/dependencies.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/partition_alteration.h"
 #include "sql/ddl/publications.h"
@@ -22,14 +23,24 @@
 namespace quorate {
 namespace {
 
+// What one action shares between the tables of a partition hierarchy, which it alters in turn.
+struct ActionState {
+  // The catalog before the action. In the later ones, a partition can have other columns than its
+  // partitioned table, so no routine may read them.
+  const Catalog& initial_catalog;
+  // By table id, the columns whose constraints must be checked after the action.
+  std::map<ObjectId, std::vector<std::uint16_t>> converted_columns{};
+};
+
 // Applies one action of ALTER TABLE.
 class TableAlteration {
  public:
   // is_standalone says that the action is the whole transaction.
-  TableAlteration(CatalogEditor& editor, ObjectId table_id, bool is_standalone,
+  TableAlteration(CatalogEditor& editor, ActionState& state, ObjectId table_id, bool is_standalone,
                   std::span<const ast::SetColumnType* const> type_changes)
       : editor_(editor),
         context_(editor.get_context()),
+        state_(state),
         is_standalone_(is_standalone),
         type_changes_(type_changes),
         old_table_(editor.get_table(table_id)),
@@ -52,9 +63,10 @@ class TableAlteration {
     const std::vector<ast::ConstraintDefinition> constraints =
         merge_equal_keys(action.elements.constraints);
     const ColumnSchema& column = table_.columns.back();
+    const std::string_view default_sql = editor_.get_catalog().get_default_sql(column);
     const auto needs_scan = [&](const ast::ConstraintDefinition& constraint) {
       return !std::holds_alternative<ast::ForeignKeyDefinition>(constraint) ||
-             !column.default_sql.empty() || column.is_generated();
+             (!default_sql.empty() && default_sql != "NULL") || column.is_generated();
     };
     // An online change could not take the column back after a failure.
     return add_constraints(editor_, table_.id, constraints,
@@ -138,7 +150,10 @@ class TableAlteration {
                         R"(cannot change the type of column "{}", which a trigger definition uses)",
                         change->column);
     }
-    TRY(change_column_types(editor_, old_table_, type_changes_));
+    std::vector<std::uint16_t> converted_columns =
+        TRY(change_column_types(editor_, state_.initial_catalog, old_table_, type_changes_));
+    if (!converted_columns.empty())
+      state_.converted_columns[table_.id] = std::move(converted_columns);
     return renumber_foreign_keys(editor_, table_.id, column_indexes);
   }
 
@@ -244,15 +259,31 @@ class TableAlteration {
                              "is not an identity column");
   }
 
+  // Returns the catalog in which the value of a new column is evaluated. The default of a serial or
+  // identity column needs its new sequence, and calls no routine.
+  Result<const Catalog*> choose_evaluation_catalog(const ColumnSchema& column) const {
+    for (const ObjectId id : TRY(list_named_objects(editor_.get_catalog(), column.default_sql))) {
+      if (editor_.get_catalog().find_object<SequenceSchema>(id) != nullptr &&
+          state_.initial_catalog.find_any_object(id) == nullptr)
+        return &editor_.get_catalog();
+    }
+    return &state_.initial_catalog;
+  }
+
   // Gives existing rows the value of a new column. A constant one rewrites no row.
   Result<void> fill_last_column() {
     ColumnSchema& column = table_.columns.back();
+    const Catalog& catalog = *TRY(choose_evaluation_catalog(column));
+    const auto evaluate_value = [&](const RowExpression& expression, std::span<const Value> row) {
+      const ContextScope scope(context_, *context_.transaction, catalog);
+      return expression.evaluate(context_, row);
+    };
     if (column.is_generated()) {
       const DefaultFormatScope default_formats(context_);
       const RowExpression generation = TRY(bind_generation(context_, old_table_, column));
       return rewrite_table(context_, old_table_, table_,
                            [&](std::vector<Value>& row) -> Result<void> {
-                             row.push_back(TRY(generation.evaluate(context_, row)));
+                             row.push_back(TRY(evaluate_value(generation, row)));
                              return {};
                            });
     }
@@ -261,14 +292,14 @@ class TableAlteration {
       const RowExpression default_value = TRY(bind_default(context_, column));
       // A default that violates the column's domain is an error only if the table has a row.
       if (default_value.is_volatile() ||
-          (column.type.is_domain() && !default_value.evaluate(context_))) {
+          (column.type.is_domain() && !evaluate_value(default_value, {}))) {
         return rewrite_table(context_, old_table_, table_,
                              [&](std::vector<Value>& row) -> Result<void> {
-                               row.push_back(TRY(default_value.evaluate(context_)));
+                               row.push_back(TRY(evaluate_value(default_value, {})));
                                return {};
                              });
       }
-      value = TRY(default_value.evaluate(context_));
+      value = TRY(evaluate_value(default_value, {}));
     }
     if (!value.is_null()) {
       append_stored(column.type, value, column.initial_value.emplace());
@@ -280,6 +311,7 @@ class TableAlteration {
 
   CatalogEditor& editor_;
   StatementContext& context_;
+  ActionState& state_;
   bool is_standalone_;
   // All those of the statement.
   std::span<const ast::SetColumnType* const> type_changes_;
@@ -358,14 +390,19 @@ Result<void> alter_table(CatalogEditor& editor, const ast::AlterTable& statement
       }
       continue;
     }
+    ActionState state{editor.get_catalog()};
     const auto apply_action = [&](ObjectId id, const ast::TableAction& applied_action) {
       const bool is_whole_change = is_standalone && actions.size() == 1 && !table->partitioning;
-      return std::visit(TableAlteration(editor, id, is_whole_change, type_changes), applied_action);
+      return std::visit(TableAlteration(editor, state, id, is_whole_change, type_changes),
+                        applied_action);
     };
     TRY(table->partitioning || table->partitioned_table_id != 0
             ? alter_hierarchy(editor, editor.get_table(table->id), *action, statement.table.is_only,
                               apply_action)
             : apply_action(table->id, *action));
+    for (const auto& [id, columns] : state.converted_columns) {
+      TRY(revalidate_constraints(editor.get_context(), editor.get_table(id), columns));
+    }
   }
   return {};
 }

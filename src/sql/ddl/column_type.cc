@@ -70,34 +70,6 @@ struct Conversion {
   RowExpression expression;
 };
 
-// Checks the constraints that the converted values can violate.
-Result<void> revalidate_constraints(StatementContext& context, const TableSchema& table,
-                                    std::span<const Conversion> conversions) {
-  const auto is_converted = [&](std::uint16_t column_index) {
-    return std::ranges::count(conversions, column_index, &Conversion::column_index) > 0;
-  };
-  const Catalog& catalog = *context.catalog;
-  for (const CheckConstraint& check : table.checks) {
-    if (check.is_validated) TRY(validate_rows(context, table, check.id, ReadMode::kExclusive));
-  }
-  std::vector<ForeignKeyReference> references;
-  for (const ForeignKey& foreign_key : table.foreign_keys) {
-    if (std::ranges::none_of(foreign_key.column_indexes, is_converted)) continue;
-    references.push_back({&table, &foreign_key});
-  }
-  for (const ForeignKeyReference& reference : catalog.get_referencing_keys(table.id)) {
-    const IndexSchema& index = *get_parent_index(catalog, *reference.foreign_key).index;
-    if (std::ranges::none_of(index.get_column_indexes(), is_converted)) continue;
-    references.push_back(reference);
-  }
-  for (const auto& [child, foreign_key] : references) {
-    TRY(check_key_types(*child, *foreign_key, get_parent_index(catalog, *foreign_key)));
-    if (!foreign_key->is_validated) continue;
-    TRY(validate_rows(context, *child, foreign_key->id, ReadMode::kExclusive));
-  }
-  return {};
-}
-
 // Changes the definition of one column of table. Returns nullopt if its values stay as they are.
 Result<std::optional<Conversion>> define_conversion(CatalogEditor& editor,
                                                     const TableSchema& old_table,
@@ -131,8 +103,9 @@ Result<std::optional<Conversion>> define_conversion(CatalogEditor& editor,
 
 }  // namespace
 
-Result<void> change_column_types(CatalogEditor& editor, const TableSchema& old_table,
-                                 std::span<const ast::SetColumnType* const> actions) {
+Result<std::vector<std::uint16_t>> change_column_types(
+    CatalogEditor& editor, const Catalog& initial_catalog, const TableSchema& old_table,
+    std::span<const ast::SetColumnType* const> actions) {
   StatementContext& context = editor.get_context();
   TableSchema table = old_table;
   std::vector<Conversion> conversions;
@@ -152,10 +125,15 @@ Result<void> change_column_types(CatalogEditor& editor, const TableSchema& old_t
   for (const CheckConstraint& check : table.checks) {
     TRY(bind_check(context, table, check.sql));
   }
-  if (conversions.empty()) return editor.put_object(std::move(table));
+  std::vector<std::uint16_t> converted_columns;
+  if (conversions.empty()) {
+    TRY(editor.put_object(std::move(table)));
+    return converted_columns;
+  }
 
   std::vector<Value> old_row;
   TRY(rewrite_table(context, old_table, table, [&](std::vector<Value>& row) -> Result<void> {
+    const ContextScope scope(context, *context.transaction, initial_catalog);
     old_row = row;
     for (const Conversion& conversion : conversions) {
       row[conversion.column_index] = TRY(conversion.expression.evaluate(context, old_row));
@@ -164,12 +142,40 @@ Result<void> change_column_types(CatalogEditor& editor, const TableSchema& old_t
   }));
   TRY(editor.put_object(table));
   for (const Conversion& conversion : conversions) {
+    converted_columns.push_back(conversion.column_index);
     const ColumnSchema& column = table.columns[conversion.column_index];
     if (column.identity == IdentityKind::kNone) continue;
     const SequenceSchema& sequence = *TRY(find_default_sequence(editor.get_catalog(), column));
     TRY(update_sequence(editor, sequence, {.type = conversion.action->type}));
   }
-  return revalidate_constraints(context, table, conversions);
+  return converted_columns;
+}
+
+Result<void> revalidate_constraints(StatementContext& context, const TableSchema& table,
+                                    std::span<const std::uint16_t> converted_columns) {
+  const auto is_converted = [&](std::uint16_t column_index) {
+    return std::ranges::count(converted_columns, column_index) > 0;
+  };
+  const Catalog& catalog = *context.catalog;
+  for (const CheckConstraint& check : table.checks) {
+    if (check.is_validated) TRY(validate_rows(context, table, check.id, ReadMode::kExclusive));
+  }
+  std::vector<ForeignKeyReference> references;
+  for (const ForeignKey& foreign_key : table.foreign_keys) {
+    if (std::ranges::none_of(foreign_key.column_indexes, is_converted)) continue;
+    references.push_back({&table, &foreign_key});
+  }
+  for (const ForeignKeyReference& reference : catalog.get_referencing_keys(table.id)) {
+    const IndexSchema& index = *get_parent_index(catalog, *reference.foreign_key).index;
+    if (std::ranges::none_of(index.get_column_indexes(), is_converted)) continue;
+    references.push_back(reference);
+  }
+  for (const auto& [child, foreign_key] : references) {
+    TRY(check_key_types(*child, *foreign_key, get_parent_index(catalog, *foreign_key)));
+    if (!foreign_key->is_validated) continue;
+    TRY(validate_rows(context, *child, foreign_key->id, ReadMode::kExclusive));
+  }
+  return {};
 }
 
 }  // namespace quorate

@@ -172,13 +172,17 @@ void collect_used_types(const plan::Expression& expression, plan::Slot slot,
 }
 
 // Returns, by position, the type to which each number, time or string is implicitly converted.
-std::map<int, TypeId> list_conversions(const BindingTrace& trace) {
+// changes_padding includes the conversions between varchar and text, which decide whether a
+// comparison with char(n) ignores trailing spaces.
+std::map<int, TypeId> list_conversions(const BindingTrace& trace, bool changes_padding) {
   using enum TypeCategory;
   std::map<int, TypeId> types;
   for (const auto& [position, casts] : trace.implicit_casts) {
     const auto [source, target] = *casts.begin();
     const TypeCategory category = get_type_info(source).category;
-    if (position != 0 && casts.size() == 1 && !have_same_key_encoding(source, target) &&
+    const bool is_relevant = !have_same_key_encoding(source, target) ||
+                             (changes_padding && category == kString && source != target);
+    if (position != 0 && casts.size() == 1 && is_relevant &&
         (category == kNumeric || category == kDatetime || category == kString)) {
       types[position] = target;
     }
@@ -248,6 +252,107 @@ void add_operand_casts(const Catalog& catalog, const std::map<int, TypeId>& type
       wrap_in_cast(catalog, type->second, operand);
     }
   }
+}
+
+// Returns whether expression reads the column column_name, or any column if that is empty.
+bool reads_column(ast::Expression& expression, std::string_view column_name = {}) {
+  bool is_read = false;
+  visit_expressions(expression, [&](const ast::Expression& node) {
+    const auto* reference = std::get_if<ast::ColumnReference>(&node.node);
+    is_read |= reference != nullptr && (column_name.empty() || reference->column == column_name);
+  });
+  return is_read;
+}
+
+ast::Expression make_comparison(std::string name, const ast::Expression& left,
+                                const ast::Expression& right) {
+  return {.node = ast::OperatorCall{std::move(name)}, .operands = {left, right}};
+}
+
+ast::Expression expand_between(const ast::Expression& between) {
+  const std::vector<ast::Expression>& operands = between.operands;
+  const auto make_range_test = [&](std::size_t lower_index, std::size_t upper_index) {
+    return ast::Expression{.node = ast::Construct::kAnd,
+                           .operands = {make_comparison(">=", operands[0], operands[lower_index]),
+                                        make_comparison("<=", operands[0], operands[upper_index])}};
+  };
+  if (between.is(ast::Construct::kBetween)) return make_range_test(1, 2);
+  return {.node = ast::Construct::kOr, .operands = {make_range_test(1, 2), make_range_test(2, 1)}};
+}
+
+// Like the binder, compares the subject with one array of the elements that read no column, if
+// they and the subject have a common type.
+Result<ast::Expression> expand_in_list(StatementContext& context, const TableSchema& table,
+                                       ast::Expression list) {
+  const auto bind_type = [&](const ast::Expression& operand) -> Result<Type> {
+    return TRY(bind_row_expression(operand, context, &table, {}, kCheckClause)).type;
+  };
+  const ast::Expression& subject = list.operands.front();
+  std::vector<ast::Expression> constants;
+  std::vector<ast::Expression> terms;
+  for (ast::Expression& element : std::span(list.operands).subspan(1)) {
+    if (subject.is(ast::Construct::kRow) || reads_column(element)) {
+      terms.push_back(make_comparison("=", subject, element));
+    } else {
+      constants.push_back(element);
+    }
+  }
+  std::vector<Type> types;
+  std::optional<TypeId> common_type;
+  if (constants.size() > 1) {
+    types.push_back(TRY(bind_type(subject)));
+    for (const ast::Expression& constant : constants) {
+      const auto* literal = std::get_if<ast::Literal>(&constant.node);
+      const bool is_null = literal != nullptr && literal->kind == ast::Literal::Kind::kNull;
+      types.push_back(is_null ? Type{TypeId::kUnknown} : TRY(bind_type(constant)));
+    }
+    const Result<Type> type = select_common_type(types, "IN");
+    if (type && type->id != TypeId::kRecord && find_array_type(type->id)) common_type = type->id;
+  }
+  if (common_type) {
+    for (std::size_t index = 0; index < constants.size(); ++index) {
+      if (types[index + 1].id != *common_type)
+        wrap_in_cast(*context.catalog, *common_type, constants[index]);
+    }
+    const ast::Expression array{.node = ast::Construct::kArray, .operands = std::move(constants)};
+    terms.insert(terms.begin(), {.node = ast::ArrayComparison{.operator_name = "="},
+                                 .operands = {subject, array}});
+  } else {
+    for (const ast::Expression& constant : constants) {
+      terms.push_back(make_comparison("=", subject, constant));
+    }
+  }
+  if (terms.size() == 1) return std::move(terms.front());
+  return ast::Expression{.node = ast::Construct::kOr, .operands = std::move(terms)};
+}
+
+// Returns whether expression implicitly converts an operand to or from char(n).
+Result<bool> has_padded_operand(StatementContext& context, const TableSchema& table,
+                                const ast::Expression& expression) {
+  BindingTrace trace;
+  TRY(bind_row_expression(expression, context, &table, {}, kCheckClause, &trace));
+  return std::ranges::any_of(trace.implicit_casts, [](const auto& entry) {
+    return std::ranges::any_of(entry.second, [](const std::pair<TypeId, TypeId>& cast) {
+      return (cast.first == TypeId::kBpchar) != (cast.second == TypeId::kBpchar);
+    });
+  });
+}
+
+// Replaces each BETWEEN and IN that reads the column column_name by its comparisons, as PostgreSQL
+// stores it. Each operand is then used in one type. Returns whether expression has changed.
+Result<bool> expand_comparisons(StatementContext& context, const TableSchema& table,
+                                std::string_view column_name, ast::Expression& expression) {
+  using enum ast::Construct;
+  bool is_changed = false;
+  for (ast::Expression& operand : expression.operands) {
+    is_changed |= TRY(expand_comparisons(context, table, column_name, operand));
+  }
+  const bool is_between = expression.is(kBetween) || expression.is(kBetweenSymmetric);
+  if (!(is_between || expression.is(kIn)) || !reads_column(expression, column_name))
+    return is_changed;
+  expression =
+      is_between ? expand_between(expression) : TRY(expand_in_list(context, table, expression));
+  return true;
 }
 
 constexpr std::array kNameTypes = {TypeId::kRegclass, TypeId::kRegtype, TypeId::kRegnamespace};
@@ -524,23 +629,28 @@ Result<std::string> freeze_column_casts(StatementContext& context, const TableSc
   const TypeId old_type = table.columns[column_index].type.id;
   if (new_type == old_type) return std::string(sql);
   ast::Expression root = TRY(parse_expression(sql));
+  const StoredSqlScope scope(context);
+  const bool is_expanded =
+      (!have_same_key_encoding(old_type, new_type) ||
+       TRY(has_padded_operand(context, table, root))) &&
+      TRY(expand_comparisons(context, table, table.columns[column_index].name, root));
+  const bool changes_padding = old_type == TypeId::kBpchar || new_type == TypeId::kBpchar;
   // In the text, a subscript has the same position as its array.
   int node_count = 0;
   visit_expressions(root, [&](ast::Expression& node) { node.position = ++node_count; });
-  const StoredSqlScope scope(context);
   BindingTrace trace;
   std::map<int, TypeId> types;
   collect_used_types(TRY(bind_row_expression(root, context, &table, {}, kCheckClause, &trace)),
                      column_index, types);
   if (types.empty()) return std::string(sql);
-  std::map<int, TypeId> other_types = list_conversions(trace);
+  std::map<int, TypeId> other_types = list_conversions(trace, changes_padding);
   std::erase_if(other_types, [&](const auto& entry) { return types.contains(entry.first); });
   std::erase_if(types,
                 [&](const auto& entry) { return have_common_operators(old_type, entry.second); });
   collect_operand_conversions(root, table.columns[column_index].name, trace, types);
   std::erase_if(types, [&](const auto& entry) { return entry.second == new_type; });
   types.merge(other_types);
-  if (types.empty()) return std::string(sql);
+  if (types.empty() && !is_expanded) return std::string(sql);
   add_operand_casts(*context.catalog, types, root);
   std::string new_sql = TRY(format_expression(root));
   TRY(parse_expression(new_sql));

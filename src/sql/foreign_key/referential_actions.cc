@@ -10,6 +10,8 @@
 #include <utility>
 
 #include "sql/catalog/object_names.h"
+#include "sql/catalog/partitions.h"
+#include "sql/ddl/drop.h"
 #include "sql/parser/format.h"
 #include "sql/table/constraint_violation.h"
 #include "sql/table/foreign_key.h"
@@ -233,10 +235,18 @@ Result<void> visit_deferred_checks(
   });
 }
 
-bool names_table(const SessionContext& context, const ast::QualifiedName& name, ObjectId table_id) {
-  return context.resolve_visible_relation(name.schema, name.name)
-             .map(get_relation_id)
-             .value_or(0) == table_id;
+// Returns 0 if name is unknown, which the statement itself reports.
+ObjectId find_relation_id(const SessionContext& context, const ast::QualifiedName& name) {
+  return context.resolve_visible_relation(name.schema, name.name).map(get_relation_id).value_or(0);
+}
+
+// Returns whether a statement on the tables target_ids reaches the table table_id.
+bool reaches_table(const Catalog& catalog, const std::set<ObjectId>& target_ids,
+                   ObjectId table_id) {
+  return target_ids.contains(table_id) ||
+         std::ranges::any_of(
+             list_partition_ancestors(catalog, *catalog.find_object<TableSchema>(table_id)),
+             [&](const TableSchema* ancestor) { return target_ids.contains(ancestor->id); });
 }
 
 template <typename Action>
@@ -248,41 +258,62 @@ bool has_action(const ast::AlterTable& statement) {
 
 bool changes_column_type(const SessionContext& context, const ast::AlterTable& statement,
                          ForeignKeyReference constraint) {
-  return has_action<ast::SetColumnType>(statement) &&
-         (names_table(context, statement.table, constraint.table->id) ||
-          names_table(context, statement.table, constraint.foreign_key->parent_table_id));
+  if (!has_action<ast::SetColumnType>(statement)) return false;
+  const std::set target_ids{find_relation_id(context, statement.table)};
+  return reaches_table(*context.catalog, target_ids, constraint.table->id) ||
+         reaches_table(*context.catalog, target_ids, constraint.foreign_key->parent_table_id);
 }
 
+// The key of a partition can have another name than the one from which it inherits.
 bool drops_constraint(const SessionContext& context, const ast::AlterTable& statement,
                       ForeignKeyReference constraint) {
-  return std::ranges::any_of(statement.actions,
-                             [&](const ast::TableAction& action) {
-                               const auto* drop = std::get_if<ast::DropConstraint>(&action);
-                               return drop != nullptr && drop->name == constraint.foreign_key->name;
-                             }) &&
-         names_table(context, statement.table, constraint.table->id);
+  const ObjectId target_id = find_relation_id(context, statement.table);
+  const TableSchema* table = constraint.table;
+  const ForeignKey* key = constraint.foreign_key;
+  for (const TableSchema* ancestor : list_partition_ancestors(*context.catalog, *table)) {
+    const auto source =
+        std::ranges::find(ancestor->foreign_keys, key->inherited_id, &ForeignKey::id);
+    if (table->id == target_id || source == ancestor->foreign_keys.end()) break;
+    table = ancestor;
+    key = &*source;
+  }
+  return table->id == target_id &&
+         std::ranges::any_of(statement.actions, [&](const ast::TableAction& action) {
+           const auto* drop = std::get_if<ast::DropConstraint>(&action);
+           return drop != nullptr && drop->name == key->name;
+         });
 }
 
-// Returns the tables that statement truncates or drops, or of which it drops a column.
-std::span<const ast::QualifiedName> list_removal_targets(const ast::DdlStatement& statement) {
-  if (const auto* truncation = std::get_if<ast::Truncate>(&statement.body))
-    return truncation->tables;
-  const auto* drop = std::get_if<ast::DropObjects>(&statement.body);
-  if (drop != nullptr && drop->kind == ast::ObjectKind::kTable) return drop->names;
-  const auto* alteration = std::get_if<ast::AlterTable>(&statement.body);
-  if (alteration != nullptr && has_action<ast::DropColumn>(*alteration))
-    return {&alteration->table, 1};
-  return {};
+// Returns the tables that statement truncates or drops, or of which it drops a column. It can omit
+// their partitions.
+Result<std::set<ObjectId>> list_removal_targets(const SessionContext& context,
+                                                const ast::DdlStatement& statement) {
+  std::set<ObjectId> ids;
+  if (const auto* truncation = std::get_if<ast::Truncate>(&statement.body)) {
+    for (const TableSchema* table : TRY(list_truncated_tables(context, *truncation))) {
+      ids.insert(table->id);
+    }
+  } else if (const auto* drop = std::get_if<ast::DropObjects>(&statement.body)) {
+    for (const ast::QualifiedName& name : drop->names) {
+      if (drop->kind == ast::ObjectKind::kTable) ids.insert(find_relation_id(context, name));
+    }
+  } else if (const auto* namespaces = std::get_if<ast::DropNamespaces>(&statement.body)) {
+    for (const TableSchema* table : context.catalog->list_objects<TableSchema>()) {
+      if (namespaces->cascades &&
+          std::ranges::count(namespaces->names, context.catalog->get_namespace_of(table->id)) > 0)
+        ids.insert(table->id);
+    }
+  } else if (const auto* alteration = std::get_if<ast::AlterTable>(&statement.body);
+             alteration != nullptr && has_action<ast::DropColumn>(*alteration)) {
+    ids.insert(find_relation_id(context, alteration->table));
+  }
+  return ids;
 }
 
-// Returns whether names has the table whose change has caused check.
-bool names_changed_table(const SessionContext& context, std::span<const ast::QualifiedName> names,
-                         const DeferredCheck& check, const ForeignKey& foreign_key) {
-  const ObjectId table_id = ForeignKeyEvent{.kind = check.kind}.is_parent_change()
-                                ? foreign_key.parent_table_id
-                                : check.table_id;
-  return std::ranges::any_of(
-      names, [&](const ast::QualifiedName& name) { return names_table(context, name, table_id); });
+// Returns the table whose change has caused check.
+ObjectId get_changed_table_id(const DeferredCheck& check, const ForeignKey& foreign_key) {
+  return ForeignKeyEvent{.kind = check.kind}.is_parent_change() ? foreign_key.parent_table_id
+                                                                : check.table_id;
 }
 
 }  // namespace
@@ -329,7 +360,8 @@ Result<void> run_deferred_checks(SessionContext& context, bool is_commit) {
 
 Result<void> check_no_deferred_keys(SessionContext& context, const ast::DdlStatement& statement) {
   const auto* alteration = std::get_if<ast::AlterTable>(&statement.body);
-  const std::span<const ast::QualifiedName> targets = list_removal_targets(statement);
+  if (context.transaction_state.execution.deferred_checks.get_added_count() == 0) return {};
+  const std::set<ObjectId> targets = TRY(list_removal_targets(context, statement));
   if (alteration == nullptr && targets.empty()) return {};
   return visit_deferred_checks(
       context,
@@ -345,7 +377,7 @@ Result<void> check_no_deferred_keys(SessionContext& context, const ast::DdlState
         }
         const bool discards_check =
             (alteration != nullptr && drops_constraint(context, *alteration, constraint)) ||
-            names_changed_table(context, targets, check, foreign_key);
+            reaches_table(*context.catalog, targets, get_changed_table_id(check, foreign_key));
         if (!is_pending || !discards_check) return {};
         const auto restore_mode = validate_reads(context);
         Result<void> result = run_deferred_check(context, check, constraint);

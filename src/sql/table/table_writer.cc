@@ -38,11 +38,12 @@ ColumnMask get_key_columns(const TableSchema& table) {
 
 // Returns whether the row key is hidden, or has a column that a sequence or a UUID generator fills.
 // explicit_columns, which may be empty, do not count.
-bool has_generated_key(const TableSchema& table, const ColumnMask& explicit_columns) {
+bool has_generated_key(const Catalog& catalog, const TableSchema& table,
+                       const ColumnMask& explicit_columns) {
   const std::vector<std::uint16_t> columns = table.get_clustered_index().get_column_indexes();
   return columns.empty() || std::ranges::any_of(columns, [&](std::uint16_t column_index) {
            if (!explicit_columns.empty() && explicit_columns[column_index]) return false;
-           const std::string& sql = table.columns[column_index].default_sql;
+           const std::string_view sql = catalog.get_default_sql(table.columns[column_index]);
            return sql.starts_with("nextval(") || sql.starts_with("gen_random_uuid(");
          });
 }
@@ -129,8 +130,8 @@ TableWriter::TableWriter(const Catalog& catalog, const TableSchema& table,
     }
   }
   if (table.published_table_id != 0) change_recorder_ = std::make_unique<ChangeRecorder>(table);
-  has_key_generator_ = has_generated_key(table, {});
-  has_generated_key_ = has_key_generator_ && has_generated_key(table, explicit_columns);
+  has_key_generator_ = has_generated_key(catalog, table, {});
+  has_generated_key_ = has_key_generator_ && has_generated_key(catalog, table, explicit_columns);
   updates_row_key_ = is_index_updated(table.get_clustered_index());
   for (const IndexSchema& index : get_secondary_indexes(table)) {
     if (index.is_maintained && (updates_row_key_ || is_index_updated(index))) {

@@ -65,3 +65,19 @@ INSERT INTO halved VALUES (3.6, 2);
 CREATE TABLE shifted (n smallint, b int, d date, j jsonb, a int[], CHECK (b << n = 2), CHECK (d + n > d), CHECK (j -> n = '2'), CHECK (a[n] = 1), CHECK (n + b > 0));
 ALTER TABLE shifted ALTER n TYPE bigint;
 INSERT INTO shifted VALUES (1, 1, '2020-01-01', '[1, 2]', '{1}');
+
+-- Trailing spaces count as before after a change to or from char(n), also in IN and BETWEEN.
+CREATE TABLE padded (code text, alias varchar, CHECK (code = alias));
+ALTER TABLE padded ALTER code TYPE char(5);
+CREATE TABLE unpadded (code char(5), alias varchar, CHECK (code IN ('a', 'b', NULL, alias) IS TRUE), CHECK (alias BETWEEN SYMMETRIC code AND 'a'::text));
+CREATE UNIQUE INDEX ON unpadded (alias) WHERE code IN ('a', 'c');
+ALTER TABLE unpadded ALTER code TYPE varchar(9);
+INSERT INTO unpadded VALUES ('a ', 'a'), ('b', 'b '), ('b', 'b ');
+CREATE TABLE rates (rate numeric CHECK (rate NOT IN (0.1, 0.3)), share real CHECK (share IN (0.1, 1)));
+ALTER TABLE rates ALTER rate TYPE real, ALTER share TYPE float8;
+INSERT INTO rates VALUES (0.1, 0.1::real);
+
+-- errors
+INSERT INTO padded VALUES ('b', 'b ');
+INSERT INTO unpadded VALUES ('a  ', 'a');
+INSERT INTO rates VALUES (1, 0.1);
