@@ -7,6 +7,7 @@
 #include "sql/context/session_context.h"
 #include "sql/ddl/schema_proposal.h"
 #include "sql/ddl/table_additions.h"
+#include "sql/ddl/table_removals.h"
 
 namespace quorate {
 namespace {
@@ -107,7 +108,9 @@ Result<void> TableFreezer::freeze_for_truncation(std::span<const TableSchema* co
   std::set<ObjectId> table_ids;
   for (const TableSchema* table : tables) {
     if (find_committed_table(snapshot_catalog, *table) != nullptr &&
-        !context_.freezes.published.contains(table->id) && !uses.has_read(*table) &&
+        !context_.freezes.published.contains(table->id) &&
+        !has_read_overlapping_table(uses, snapshot_catalog,
+                                    *snapshot_catalog.find_object<TableSchema>(table->id)) &&
         !uses.has_written(*table) && TRY(is_too_large_to_lock(*table))) {
       table_ids.insert(table->id);
     }

@@ -91,7 +91,7 @@ class Proposer {
     dropped_trees_.insert(dropped_trees_.end(), trees.begin(), trees.end());
     // The change feed would send a write that the transaction has not seen after the truncation.
     const bool shows_order = is_interactive_ || old_table.published_table_id != 0;
-    const bool loses_writes = uses.has_read(old_table)
+    const bool loses_writes = has_read(old_table)
                                   ? discards_data || reuses_name || changes_triggers(old_table)
                                   : discards_data && reuses_name && shows_order;
     if (!loses_writes && !uses.has_read_other_index(old_table)) return {};
@@ -103,7 +103,7 @@ class Proposer {
   Result<void> add_replaced_counters() {
     std::vector<const SequenceSchema*> old_sequences;
     for (const TableSchema* old_table : old_catalog_.list_objects<TableSchema>()) {
-      if ((context_.used_trees.has_read(*old_table) || TRY(has_read_counter(*old_table))) &&
+      if ((has_read(*old_table) || TRY(has_read_counter(*old_table))) &&
           TRY(has_replaced_counter(old_catalog_, *old_table, *catalog_))) {
         TRY(exclude_concurrent_writes(*old_table));
         for (const SequenceSchema* sequence :
@@ -112,9 +112,7 @@ class Proposer {
           Transaction* const snapshot =
               context_.used_trees.find_counter_snapshot(sequence->counter_key);
           if (snapshot == nullptr) continue;
-          earlier_reads_.push_back({old_table, snapshot,
-                                    TRY(read_catalog_header(*snapshot)).change_count !=
-                                        old_catalog_.get_change_count()});
+          earlier_reads_.push_back({old_table, snapshot, TRY(has_older_catalog(*snapshot))});
         }
         // An open insert with a generated key does not conflict with the locks.
         for (const TableSchema* member : list_table_hierarchy(old_catalog_, *old_table)) {
@@ -226,6 +224,10 @@ class Proposer {
     OnlineIndexBuild build;
   };
 
+  [[nodiscard]] bool has_read(const TableSchema& old_table) const {
+    return has_read_overlapping_table(context_.used_trees, old_catalog_, old_table);
+  }
+
   [[nodiscard]] bool has_written(const TableSchema& table) const {
     return context_.used_trees.has_written(table);
   }
@@ -285,7 +287,7 @@ class Proposer {
     const auto& [id, follows_snapshot] = entry->second;
     const bool is_sufficient =
         follows_snapshot
-            ? !context_.used_trees.has_read(old_table) &&
+            ? !has_read(old_table) &&
                   std::ranges::count(dropped_trees_, old_table.get_clustered_index().tree) > 0
             : std::ranges::count(old_catalog_.get_proposals(), id, &SchemaProposal::id) > 0;
     if (!is_sufficient ||
@@ -296,13 +298,49 @@ class Proposer {
     return true;
   }
 
-  // Locks the table, or freezes one that is too large.
+  // Returns the snapshot of the first query of a table that overlaps old_table, or nullptr if that
+  // is the current one.
+  [[nodiscard]] Transaction* find_first_snapshot(const TableSchema& old_table) const {
+    std::set<ObjectId> ids;
+    for (const TableSchema* table : list_overlapping_tables(old_catalog_, old_table)) {
+      ids.insert(table->id);
+    }
+    for (const ObjectId id : context_.used_trees.get_relation_ids()) {
+      if (ids.contains(id)) return context_.used_trees.find_earlier_snapshot(id);
+    }
+    return nullptr;
+  }
+
+  Result<bool> has_older_catalog(Transaction& snapshot) const {
+    return TRY(read_catalog_header(snapshot)).change_count != old_catalog_.get_change_count();
+  }
+
+  [[nodiscard]] bool has_adopted_freeze(const TableSchema& old_table) const {
+    const auto entry = context_.freezes.published.find(old_table.id);
+    return entry != context_.freezes.published.end() &&
+           early_freeze_ids_.contains(entry->second.proposal_id);
+  }
+
+  // The first read of a hierarchy counts for all its members, also for those that it has pruned and
+  // those that did not exist yet.
   Result<void> exclude_concurrent_writes(const TableSchema& old_table) {
+    Transaction* const snapshot = has_changed_catalog() ? find_first_snapshot(old_table) : nullptr;
+    const bool has_other_catalog = snapshot != nullptr && TRY(has_older_catalog(*snapshot));
+    for (const TableSchema* member : list_table_hierarchy(old_catalog_, old_table)) {
+      TRY(lock_or_freeze_table(*member));
+      if (snapshot != nullptr &&
+          snapshot != context_.used_trees.find_earlier_snapshot(member->id) &&
+          !has_adopted_freeze(*member) && hierarchy_reads_.emplace(member->id, snapshot).second) {
+        earlier_reads_.push_back({member, snapshot, has_other_catalog});
+      }
+    }
+    return {};
+  }
+
+  // Locks the table, or freezes one that is too large.
+  Result<void> lock_or_freeze_table(const TableSchema& old_table) {
     const TreeId tree = old_table.get_clustered_index().tree;
     if (!exclusive_trees_.insert(tree).second) return {};
-    for (const ObjectId id : list_partition_ids(old_table)) {
-      TRY(exclude_concurrent_writes(*old_catalog_.find_object<TableSchema>(id)));
-    }
     if (!TRY(adopt_early_freeze(old_table))) {
       Transaction* const snapshot = context_.used_trees.find_earlier_snapshot(old_table.id);
       if (snapshot != nullptr && has_changed_catalog()) {
@@ -452,6 +490,8 @@ class Proposer {
   std::vector<TreeId> dropped_trees_;
   std::map<ObjectId, const TableSchema*> frozen_tables_;
   std::vector<EarlierRead> earlier_reads_;
+  // Identifies the elements of earlier_reads_ that come from a read of another table.
+  std::set<std::pair<ObjectId, const Transaction*>> hierarchy_reads_;
   // The proposals of a TableFreezer on which the transaction relies.
   std::set<std::string> early_freeze_ids_;
   // The clustered trees of the locked and the frozen tables.

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "sql/catalog/catalog.h"
+#include "sql/catalog/used_trees.h"
 
 namespace quorate {
 
@@ -23,12 +24,28 @@ struct TableRemovals {
 [[nodiscard]] TableRemovals find_removals(const Catalog& old_catalog, const TableSchema& old_table,
                                           const Catalog& catalog);
 
-// Returns the sequences that the defaults of table name.
+// Returns table, the partitioned tables above it and the partitions below it: every table through
+// which a statement can reach a row of table.
+[[nodiscard]] std::vector<const TableSchema*> list_overlapping_tables(const Catalog& catalog,
+                                                                      const TableSchema& table);
+
+// Returns whether uses has a read of one of those.
+[[nodiscard]] bool has_read_overlapping_table(const UsedTrees& uses, const Catalog& catalog,
+                                              const TableSchema& table);
+
+// Returns the sequences from which the effective defaults of table, or of a partitioned table above
+// it, can take values. A nextval whose argument is no regclass literal counts for every sequence.
 Result<std::vector<const SequenceSchema*>> list_default_sequences(const Catalog& catalog,
                                                                   const TableSchema& table);
 
-// Returns whether a column of old_table, or of the table that has taken its name, now takes its
-// default from a new or restarted sequence.
+// Returns the sequence that the users of old_sequence get from catalog, by name or else by id, or
+// nullptr.
+[[nodiscard]] const SequenceSchema* find_successor_sequence(const Catalog& old_catalog,
+                                                            const SequenceSchema& old_sequence,
+                                                            const Catalog& catalog);
+
+// Returns whether the rows of old_table, or of the table that has taken its name, can now get their
+// values from a new or restarted sequence.
 Result<bool> has_replaced_counter(const Catalog& old_catalog, const TableSchema& old_table,
                                   const Catalog& catalog);
 

@@ -107,6 +107,76 @@ TEST_P(TableExclusionTest, ReadCommittedLosesToAWriteAndARewriteBetweenItsReadAn
   EXPECT_EQ(migrator_->execute_query("DROP TABLE inbox; COMMIT").back(), "ERROR 40001");
 }
 
+TEST_P(TableExclusionTest, ReadOfOneMemberCountsForItsPartitionHierarchy) {
+  constexpr std::string_view kSwap = "ALTER TABLE scans RENAME TO spare; CREATE TABLE scans ()";
+  constexpr std::string_view kInsert = "INSERT INTO scans VALUES (2)";
+  constexpr std::string_view kInsertIntoNewPartition =
+      "CREATE TABLE scans_3 PARTITION OF scans FOR VALUES IN (3); INSERT INTO scans VALUES (3)";
+  for (const auto& [read, write, migration, response] :
+       std::to_array<std::array<std::string_view, 4>>({
+           {"TABLE scans", kInsertIntoNewPartition, "DROP TABLE scans_3", "ERROR 40001"},
+           {"TABLE scans_1; TABLE scans_2", kInsertIntoNewPartition, kSwap, "ERROR 40001"},
+           {"TABLE scans_1; TABLE scans_2_all", kInsert, kSwap, "ERROR 40001"},
+           {"SELECT FROM scans WHERE day = 1", kInsert, "TRUNCATE scans", "ERROR 40001"},
+           {"TABLE scans_1", kInsert, "DROP TABLE scans_1", "COMMIT"},
+           {"TABLE scans_1", kInsert, "DROP TABLE scans_2", "COMMIT"},
+       })) {
+    SCOPED_TRACE(fmt::format("{}; {}; {}", read, write, migration));
+    for (const bool has_rival : {true, false}) {
+      session_.run_statements(
+          "DROP TABLE IF EXISTS scans, spare; CREATE TABLE scans (day int) PARTITION BY LIST (day);"
+          "CREATE TABLE scans_1 PARTITION OF scans FOR VALUES IN (1);"
+          "CREATE TABLE scans_2 PARTITION OF scans FOR VALUES IN (2) PARTITION BY LIST (day);"
+          "CREATE TABLE scans_2_all PARTITION OF scans_2 DEFAULT");
+      if (!has_rival) run_write(write);
+      migrator_->run_statements(fmt::format("BEGIN ISOLATION LEVEL READ COMMITTED; {}", read));
+      if (has_rival) run_write(write);
+      EXPECT_EQ(migrator_->execute_query(fmt::format("{}; COMMIT", migration)).back(),
+                has_rival ? response : "COMMIT");
+    }
+  }
+}
+
+TEST_P(TableExclusionTest, RestartFailsAnOpenInsertWithAnIndirectDefault) {
+  session_.run_statements(
+      "CREATE SEQUENCE ids; CREATE DOMAIN scan_id AS bigint DEFAULT nextval('ids');"
+      "CREATE FUNCTION get_id() RETURNS bigint LANGUAGE sql AS $$SELECT nextval('ids')$$;"
+      "CREATE FUNCTION set_id() RETURNS trigger LANGUAGE plpgsql AS"
+      "  $$BEGIN NEW.id := nextval('ids'); RETURN NEW; END$$");
+  for (const char* definition :
+       {"(id scan_id)", "(id bigint DEFAULT nextval('id' || 's'))", "(id bigint DEFAULT get_id())",
+        "(id bigint); CREATE TRIGGER ids BEFORE INSERT ON scans FOR EACH ROW EXECUTE FUNCTION "
+        "set_id()"}) {
+    session_.run_statements(
+        fmt::format("DROP TABLE IF EXISTS scans; CREATE TABLE scans {};"
+                    "INSERT INTO scans DEFAULT VALUES",
+                    definition));
+    TestSession inserter(peer_database_);
+    inserter.run_statements("BEGIN; INSERT INTO scans DEFAULT VALUES");
+    migrator_->run_statements(
+        "BEGIN; ALTER SEQUENCE ids RESTART; SELECT setval('ids', max(id)) FROM scans");
+    migrator_->run_statements("COMMIT");
+    EXPECT_THAT(inserter.execute_query("COMMIT"), has_responses("ERROR 40001")) << definition;
+  }
+}
+
+TEST_F(TableRemovalTest, RoutineOfAnAlterationReadsTheUnalteredPartitions) {
+  session_.run_statements(
+      "CREATE TABLE scans (id int PRIMARY KEY, code text) PARTITION BY RANGE (id);"
+      "CREATE TABLE scans_1 PARTITION OF scans FOR VALUES FROM (1) TO (2);"
+      "CREATE TABLE scans_2 PARTITION OF scans DEFAULT;"
+      "INSERT INTO scans VALUES (1, '17'), (2, '42');"
+      "CREATE FUNCTION sum_codes() RETURNS int LANGUAGE sql AS"
+      "  'SELECT sum(code::int)::int FROM (SELECT * FROM scans OFFSET 0) s';"
+      "ALTER TABLE scans ADD CHECK (sum_codes() IN (59, 121));"
+      "ALTER TABLE scans ALTER code TYPE int USING sum_codes() + id;"
+      "ALTER TABLE scans ADD number serial, ADD total int DEFAULT sum_codes()");
+  EXPECT_THAT(session_.select_rows("TABLE scans ORDER BY id"),
+              has_responses("1|60|1|121", "2|61|2|121"));
+  EXPECT_THAT(session_.execute_query("ALTER TABLE scans ALTER code TYPE numeric USING code + 1"),
+              has_responses("ERROR 23514"));
+}
+
 TEST_P(TableExclusionTest, RestartFailsAnOpenInsert) {
   session_.run_statements(
       "CREATE TABLE scans (id serial PRIMARY KEY); INSERT INTO scans DEFAULT VALUES");
