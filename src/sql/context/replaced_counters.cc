@@ -1,107 +1,169 @@
 #include "sql/context/replaced_counters.h"
 
+#include <spdlog/spdlog.h>
+
+#include "base/codec.h"
+#include "runtime/fiber.h"
+#include "sql/catalog/catalog_store.h"
 #include "sql/catalog/system_trees.h"
 #include "sql/context/auxiliary_commit.h"
 #include "sql/context/session_context.h"
+#include "sql/ddl/catalog_editor.h"
 #include "sql/ddl/table_lock.h"
 #include "sql/ddl/table_removals.h"
 #include "txn/conflict_error.h"
+#include "txn/waiting/row_waiter.h"
 
 namespace quorate {
 namespace {
 
-enum class MarkerOwner : std::uint8_t { kNone, kSelf, kOther };
+using std::chrono_literals::operator""ms;
 
-Result<MarkerOwner> read_marker_owner(const SessionContext& context, Transaction& transaction,
-                                      const SequenceParameters& parameters) {
-  const std::optional<std::string_view> marker = TRY(transaction.get(
-      kSequenceTree, get_sequence_marker_key(parameters.counter_key), ReadMode::kSnapshot));
-  if (!marker) return MarkerOwner::kNone;
-  return marker == context.transaction_state.execution.sequence_marker ? MarkerOwner::kSelf
-                                                                       : MarkerOwner::kOther;
+// A timeout is twice the duration of the last lost attempt, plus the slack.
+constexpr Duration kTimeoutSlack = 500ms;
+constexpr Duration kMaxTimeout = std::chrono::seconds(10);
+constexpr Duration kMinPollInterval = 2ms;
+constexpr Duration kMaxPollInterval = 50ms;
+// Ends a body of run_counter_change that has to wait for a marker.
+constexpr ErrorCode kMarkerPending = ErrorCode::kLockNotAvailable;
+
+// A stored format. Release 0.4.0 stored only the bytes of owner_id.
+struct Marker {
+  // Unique to a transaction.
+  std::string owner_id;
+  // How long a rival waits before it erases the marker.
+  std::int64_t timeout_ms = 0;
+  bool is_sealed = false;
+  // The first value of the new counter, if the marker is sealed and the old one has not reached it.
+  std::optional<std::int64_t> limit{};
+};
+
+Result<std::optional<Marker>> read_marker(Transaction& transaction,
+                                          const std::string& counter_key) {
+  const std::optional<std::string_view> encoding = TRY(
+      transaction.get(kSequenceTree, get_sequence_marker_key(counter_key), ReadMode::kSnapshot));
+  if (!encoding) return std::nullopt;
+  if (encoding->size() == sizeof(UniqueId)) return Marker{.owner_id = std::string(*encoding)};
+  return TRY(decode<Marker>(*encoding));
 }
 
-// Returns the definition that the users of old_sequence get after the commit: by name, or by id.
-std::optional<SequenceParameters> find_successor(const Catalog& old_catalog,
-                                                 const SequenceSchema& old_sequence,
-                                                 const Catalog& catalog) {
-  const std::optional<Relation> relation =
-      catalog.find_relation(old_catalog.get_namespace_of(old_sequence.id), old_sequence.name);
-  const auto* sequence = relation ? std::get_if<const SequenceSchema*>(&*relation) : nullptr;
-  return find_sequence_parameters(catalog, sequence == nullptr ? old_sequence.id : (*sequence)->id);
+Result<void> write_marker(Transaction& transaction, const std::string& counter_key,
+                          const Marker& marker) {
+  return transaction.put(kSequenceTree, get_sequence_marker_key(counter_key), encode(marker));
 }
 
-// Visits the old definition of each marked sequence whose successor is going to reach its values.
-Result<void> visit_rewound_counters(
-    SessionContext& context,
-    absl::FunctionRef<Result<void>(const SequenceSchema&, MarkerOwner)> visit) {
-  const ExecutionState& execution = context.transaction_state.execution;
-  std::unique_ptr<Transaction> newest;
-  for (const ObjectId sequence_id : execution.marked_sequence_ids) {
-    const Catalog& old_catalog = *execution.snapshot_catalog;
-    const SequenceSchema& sequence = *old_catalog.find_object<SequenceSchema>(sequence_id);
-    const auto old_parameters = find_sequence_parameters(old_catalog, sequence_id);
-    const auto parameters = find_successor(old_catalog, sequence, *context.catalog);
-    if (!old_parameters || !parameters || parameters->counter_key == sequence.counter_key) continue;
-    if (!newest) newest = TRY(context.independent_runner->begin({.is_strong = true}));
-    const std::int64_t old_value = TRY(read_counter(*newest, *old_parameters)).last_value;
-    const Result<std::int64_t> next_value =
-        get_next_value(*parameters, TRY(read_counter(*newest, *parameters)), sequence.name);
-    if (next_value && !parameters->is_before(old_value, *next_value)) {
-      const MarkerOwner owner = TRY(read_marker_owner(context, *newest, *old_parameters));
-      TRY(visit(sequence, owner));
-    }
-  }
+Result<void> lock_guard(Transaction& transaction) {
+  TRY(transaction.contains(kDropGuardTree, "", ReadMode::kExclusive));
   return {};
 }
 
 }  // namespace
 
-Result<void> mark_changed_sequences(SessionContext& context) {
-  ExecutionState& execution = context.transaction_state.execution;
+Result<void> record_rewound_counters(SessionContext& context) {
+  return context.sequences.get_replaced_counters().prepare_commit();
+}
+
+Result<void> ReplacedCounters::mark_changed_sequences() {
   std::vector<const SequenceSchema*> sequences =
-      execution.snapshot_catalog->get_shared_part().list_objects<SequenceSchema>();
+      context_.transaction_state.execution.snapshot_catalog->get_shared_part()
+          .list_objects<SequenceSchema>();
   std::erase_if(sequences, [&](const SequenceSchema* sequence) {
-    return context.catalog->find_object<SequenceSchema>(sequence->id) == sequence ||
-           execution.marked_sequence_ids.contains(sequence->id);
+    return context_.catalog->find_object<SequenceSchema>(sequence->id) == sequence ||
+           execution_.marked_sequence_ids.contains(sequence->id);
   });
-  if (sequences.empty()) return {};
-  if (execution.sequence_marker.empty()) {
-    const UniqueId id = context.generate_unique_id();
-    execution.sequence_marker.assign(id.begin(), id.end());
+  return sequences.empty() ? Result<void>() : mark_sequences(sequences);
+}
+
+Result<void> ReplacedCounters::mark_read_sequence(const SequenceSchema& sequence) {
+  const Catalog* old_catalog = context_.transaction_state.execution.snapshot_catalog.get();
+  if (old_catalog == nullptr || old_catalog == context_.catalog) [[likely]] {
+    return {};
   }
-  TRY(convert_unknown_outcome(
-      context.independent_runner->run_one_shot({}, [&](Transaction& transaction) -> Result<void> {
-        for (const SequenceSchema* sequence : sequences) {
-          TRY(transaction.put(kSequenceTree, get_sequence_marker_key(sequence->counter_key),
-                              execution.sequence_marker));
-        }
-        return {};
-      })));
-  for (const SequenceSchema* sequence : sequences) {
-    execution.marked_sequence_ids.insert(sequence->id);
+  const auto* old_sequence = old_catalog->find_object<SequenceSchema>(sequence.id);
+  if (!context_.is_one_shot() || old_sequence == nullptr || old_sequence == &sequence ||
+      old_sequence->counter_key != sequence.counter_key ||
+      execution_.marked_sequence_ids.contains(sequence.id)) {
+    return {};
+  }
+  return mark_sequences({&old_sequence, 1});
+}
+
+Result<void> ReplacedCounters::mark_sequences(
+    std::span<const SequenceSchema* const> old_sequences) {
+  const Catalog& old_catalog = *context_.transaction_state.execution.snapshot_catalog;
+  TRY(convert_unknown_outcome(run_counter_change([&](Transaction& transaction) -> Result<void> {
+    for (const SequenceSchema* sequence : old_sequences) {
+      TRY(store_marker(transaction, get_sequence_parameters(old_catalog, *sequence)));
+    }
+    return {};
+  })));
+  for (const SequenceSchema* sequence : old_sequences) {
+    execution_.marked_sequence_ids.insert(sequence->id);
   }
   return {};
 }
 
-Result<void> record_rewound_counters(SessionContext& context) {
-  return visit_rewound_counters(context,
-                                [&](const SequenceSchema& sequence, MarkerOwner) -> Result<void> {
-                                  context.used_trees.record_counter_read(sequence.counter_key);
-                                  return {};
-                                });
+Result<void> ReplacedCounters::store_marker(Transaction& transaction,
+                                            const SequenceParameters& parameters) {
+  TRY(erase_rival_marker(transaction, parameters, {}));
+  Markers& markers = get_markers();
+  Marker marker{.owner_id = markers.owner_id};
+  if (context_.is_one_shot() || markers.creation_time < retry_deadline_) {
+    marker.timeout_ms = choose_timeout() / 1ms;
+    markers.awaited_keys.insert(parameters.counter_key);
+  }
+  return write_marker(transaction, parameters.counter_key, marker);
 }
 
-Result<bool> has_unblocked_rival(SessionContext& context, Transaction& newest,
-                                 const SequenceSchema& sequence,
-                                 const SequenceParameters& parameters, bool is_own_counter) {
-  const ExecutionState& execution = context.transaction_state.execution;
+ReplacedCounters::Markers& ReplacedCounters::get_markers() {
+  if (markers_) return *markers_;
+  const UniqueId id = context_.generate_unique_id();
+  const MonotonicTime now = context_.shared.loop.get_time();
+  if (now >= retry_deadline_.value_or(now)) lost_duration_ = {};
+  return markers_.emplace(Markers{.owner_id = {id.begin(), id.end()}, .creation_time = now});
+}
+
+Duration ReplacedCounters::choose_timeout() const {
+  return std::min(2 * lost_duration_ + kTimeoutSlack, kMaxTimeout);
+}
+
+bool ReplacedCounters::needs_private_counter(const SequenceSchema& sequence) const {
+  const ExecutionState& execution = context_.transaction_state.execution;
   const Catalog& old_catalog = *execution.snapshot_catalog;
+  // A client or a routine can store the values of sequence in a table whose defaults omit it.
+  return old_catalog.find_object<SequenceSchema>(sequence.id) != &sequence ||
+         !execution.is_shared_by_locked_table.empty() ||
+         std::ranges::any_of(context_.used_trees.get_altered_table_ids(), [&](ObjectId id) {
+           return old_catalog.find_any_object(id) != nullptr;
+         });
+}
+
+void ReplacedCounters::add_private_counter(const SequenceSchema& sequence,
+                                           std::string private_key) {
+  execution_.marked_sequence_ids.insert(sequence.id);
+  execution_.private_keys.emplace(sequence.counter_key, std::move(private_key));
+}
+
+void ReplacedCounters::apply_private_counter(SequenceParameters& parameters) const {
+  const auto entry = execution_.private_keys.find(parameters.counter_key);
+  if (entry != execution_.private_keys.end()) parameters.counter_key = entry->second;
+}
+
+void ReplacedCounters::record_assignment(const std::string& counter_key,
+                                         const SequenceCounter& counter) {
+  execution_.assigned_counters.insert_or_assign(counter_key, counter);
+}
+
+Result<bool> ReplacedCounters::has_unblocked_rival(Transaction& newest,
+                                                   const SequenceSchema& sequence,
+                                                   const SequenceParameters& parameters,
+                                                   bool is_own_counter) {
+  const Catalog& old_catalog = *context_.transaction_state.execution.snapshot_catalog;
   bool blocks_rivals = old_catalog.find_object<SequenceSchema>(sequence.id) != &sequence;
   std::vector<TreeId> read_trees;
   for (const TableSchema* table : old_catalog.list_objects<TableSchema>()) {
-    const bool is_changed = context.catalog->find_object<TableSchema>(table->id) != table;
-    const bool is_read = context.used_trees.has_read(*table);
+    const bool is_changed = context_.catalog->find_object<TableSchema>(table->id) != table;
+    const bool is_read = has_read_overlapping_table(context_.used_trees, old_catalog, *table);
     if (!is_changed && !is_read) continue;
     const std::vector<const SequenceSchema*> sequences =
         TRY(list_default_sequences(old_catalog, *table));
@@ -110,15 +172,15 @@ Result<bool> has_unblocked_rival(SessionContext& context, Transaction& newest,
     if (is_read) read_trees.push_back(table->get_clustered_index().tree);
   }
   if (!blocks_rivals) return false;
-  if (execution.marked_sequence_ids.contains(sequence.id) &&
-      TRY(read_marker_owner(context, newest, parameters)) != MarkerOwner::kSelf) {
+  if (execution_.marked_sequence_ids.contains(sequence.id) &&
+      !TRY(has_own_marker(newest, parameters.counter_key))) {
     return true;
   }
   const SequenceCounter old_counter =
-      TRY(read_counter(*context.transaction, parameters, ReadMode::kUntracked));
+      TRY(read_counter(*context_.transaction, parameters, ReadMode::kUntracked));
   if (!is_own_counter && TRY(read_counter(newest, parameters)) != old_counter) return true;
   // A value from a cached range shows only in its row.
-  if (const std::unique_ptr<Transaction> snapshot = context.transaction->copy_snapshot()) {
+  if (const std::unique_ptr<Transaction> snapshot = context_.transaction->copy_snapshot()) {
     for (const TreeId tree : read_trees) {
       if (TRY(has_changed_rows(*snapshot, newest, tree))) return true;
     }
@@ -126,27 +188,173 @@ Result<bool> has_unblocked_rival(SessionContext& context, Transaction& newest,
   return false;
 }
 
-Result<void> check_replaced_counters(SessionContext& context) {
-  return visit_rewound_counters(
-      context, [](const SequenceSchema& sequence, MarkerOwner owner) -> Result<void> {
-        if (owner == MarkerOwner::kSelf) return {};
-        return make_conflict_error(fmt::format(
-            R"(values that another session has taken from sequence "{}" during its replacement)",
-            sequence.name));
-      });
-}
-
-Result<bool> has_foreign_marker(const SessionContext& context, Transaction& transaction,
-                                const SequenceParameters& parameters) {
-  return TRY(read_marker_owner(context, transaction, parameters)) == MarkerOwner::kOther;
-}
-
-Result<void> erase_foreign_marker(const SessionContext& context, Transaction& transaction,
-                                  const SequenceParameters& parameters) {
-  if (TRY(has_foreign_marker(context, transaction, parameters))) {
-    TRY(transaction.erase(kSequenceTree, get_sequence_marker_key(parameters.counter_key)));
+Result<void> ReplacedCounters::prepare_commit() {
+  if (execution_.marked_sequence_ids.empty()) [[likely]] {
+    return {};
   }
+  TRY(adopt_private_counters());
+  return seal_markers();
+}
+
+Result<void> ReplacedCounters::adopt_private_counters() {
+  std::vector<SequenceSchema> sequences;
+  for (const ObjectId id : execution_.marked_sequence_ids) {
+    const auto* sequence = context_.catalog->find_object<SequenceSchema>(id);
+    // A later RESTART or DROP has made the private counter obsolete.
+    if (sequence != nullptr && execution_.private_keys.contains(sequence->counter_key))
+      sequences.push_back(*sequence);
+  }
+  if (sequences.empty()) return {};
+  std::unique_ptr<CatalogEditor> editor =
+      TRY(CatalogEditor::create(context_, context_.get_catalog()));
+  for (SequenceSchema& sequence : sequences) {
+    context_.transaction_state.execution.post_commit_tasks.push_back(
+        {.kind = PostCommitTask::Kind::kEraseSequenceCounter, .counter_key = sequence.counter_key});
+    sequence.counter_key = execution_.private_keys.at(sequence.counter_key);
+    TRY(editor->put_object(std::move(sequence)));
+  }
+  std::shared_ptr<const Catalog> catalog = editor->take_result().catalog;
+  editor.reset();
+  context_.set_catalog(std::move(catalog));
+  if (context_.row_waiter != nullptr) context_.row_waiter->stop_requests();
   return {};
+}
+
+Result<void> ReplacedCounters::seal_markers() {
+  TransactionState& state = context_.transaction_state;
+  const Catalog& old_catalog = *state.execution.snapshot_catalog;
+  std::vector<std::pair<const SequenceSchema*, const SequenceSchema*>> replacements;
+  for (const ObjectId id : execution_.marked_sequence_ids) {
+    const SequenceSchema* sequence = old_catalog.find_object<SequenceSchema>(id);
+    const SequenceSchema* successor =
+        find_successor_sequence(old_catalog, *sequence, *context_.catalog);
+    if (successor == nullptr || successor->counter_key == sequence->counter_key) continue;
+    replacements.emplace_back(sequence, successor);
+    // If this execution loses, its values are behind those of the winner.
+    state.sequence_log.get_counter_log(id, sequence->counter_key).discard_values_after_assignment();
+    get_markers().awaited_keys.insert(sequence->counter_key);
+  }
+  if (replacements.empty()) return {};
+  get_markers().sealed_change_count = old_catalog.get_change_count();
+  TRY(lock_guard(*context_.transaction));
+  return convert_unknown_outcome(run_counter_change([&](Transaction& transaction) -> Result<void> {
+    for (const auto& [sequence, successor] : replacements) {
+      // A column default erases no such marker, so the commit conflicts with the inserts instead.
+      if (TRY(seal_marker(transaction, *sequence, *successor)))
+        context_.used_trees.record_counter_read(sequence->counter_key);
+    }
+    return {};
+  }));
+}
+
+Result<bool> ReplacedCounters::seal_marker(Transaction& transaction,
+                                           const SequenceSchema& old_sequence,
+                                           const SequenceSchema& successor) {
+  ExecutionState& execution = context_.transaction_state.execution;
+  const Catalog& old_catalog = *execution.snapshot_catalog;
+  const SequenceParameters old_parameters = get_sequence_parameters(old_catalog, old_sequence);
+  const SequenceParameters parameters = get_sequence_parameters(*context_.catalog, successor);
+  // The transaction's own values of a new counter can repeat old ones too, so its start counts.
+  SequenceCounter start{.last_value = parameters.initial_value};
+  const auto* shared_successor = old_catalog.find_object<SequenceSchema>(successor.id);
+  if (shared_successor != nullptr && shared_successor->counter_key == successor.counter_key) {
+    start = TRY(read_counter(transaction, parameters));
+  } else if (const auto entry = execution_.assigned_counters.find(successor.counter_key);
+             entry != execution_.assigned_counters.end()) {
+    start = entry->second;
+  }
+  const Result<std::int64_t> first_value = get_next_value(parameters, start, successor.name);
+  // An exhausted sequence repeats no value.
+  if (!first_value) return false;
+  const bool is_rewound = !parameters.is_before(
+      TRY(read_counter(transaction, old_parameters)).last_value, *first_value);
+  if (is_rewound && !TRY(has_own_marker(transaction, old_sequence.counter_key))) {
+    execution.has_outdated_sequence = true;
+    return make_conflict_error(fmt::format(
+        R"(values that another session has taken from sequence "{}" during its replacement)",
+        old_sequence.name));
+  }
+  TRY(erase_rival_marker(transaction, old_parameters, {}));
+  TRY(write_marker(transaction, old_sequence.counter_key,
+                   {.owner_id = get_markers().owner_id,
+                    .timeout_ms = choose_timeout() / 1ms,
+                    .is_sealed = true,
+                    .limit = is_rewound ? std::nullopt : std::optional(*first_value)}));
+  return is_rewound;
+}
+
+Result<bool> ReplacedCounters::has_own_marker(Transaction& transaction,
+                                              const std::string& counter_key) const {
+  const std::optional<Marker> marker = TRY(read_marker(transaction, counter_key));
+  return marker && markers_ && marker->owner_id == markers_->owner_id;
+}
+
+Result<bool> ReplacedCounters::has_rival_marker(Transaction& transaction,
+                                                const SequenceParameters& parameters,
+                                                const CounterUse& use) const {
+  const std::optional<Marker> marker = TRY(read_marker(transaction, parameters.counter_key));
+  if (!marker || (markers_ && marker->owner_id == markers_->owner_id)) return false;
+  if (!marker->limit || !use.last_value) return use.is_explicit;
+  return !parameters.is_before(*use.last_value, *marker->limit);
+}
+
+Result<void> ReplacedCounters::erase_rival_marker(Transaction& transaction,
+                                                  const SequenceParameters& parameters,
+                                                  const CounterUse& use) {
+  if (!TRY(has_rival_marker(transaction, parameters, use))) return {};
+  const Marker marker = TRY(read_marker(transaction, parameters.counter_key)).value_or(Marker());
+  if (context_.shared.loop.get_time() - wait_start_time_ < marker.timeout_ms * 1ms)
+    return make_error(kMarkerPending, "another transaction is replacing the sequence");
+  if (marker.is_sealed) TRY(lock_guard(transaction));
+  TRY(transaction.erase(kSequenceTree, get_sequence_marker_key(parameters.counter_key)));
+  return {};
+}
+
+Result<void> ReplacedCounters::run_counter_change(
+    absl::FunctionRef<Result<void>(Transaction&)> body) {
+  wait_start_time_ = context_.shared.loop.get_time();
+  for (Duration interval = kMinPollInterval;; interval = std::min(2 * interval, kMaxPollInterval)) {
+    Result<void> result = context_.independent_runner->run_one_shot({}, body);
+    if (result || result.error()->code != kMarkerPending) return result;
+    sleep_fiber(interval);
+    TRY(context_.check_session_interrupt());
+  }
+}
+
+void ReplacedCounters::rewind_transaction() {
+  execution_ = {};
+  if (markers_) lost_duration_ = context_.shared.loop.get_time() - markers_->creation_time;
+}
+
+void ReplacedCounters::end_transaction() {
+  execution_.assigned_counters.clear();
+  if (!markers_) [[likely]] {
+    return;
+  }
+  execution_ = {};
+  const bool has_lost = context_.transaction_state.has_lost;
+  const MonotonicTime now = context_.shared.loop.get_time();
+  lost_duration_ = has_lost ? now - markers_->creation_time : Duration();
+  retry_deadline_ = has_lost ? std::optional(now + kRetryWindow + choose_timeout()) : std::nullopt;
+  const auto erase_markers = [&](Transaction& transaction) -> Result<void> {
+    // The outcome of the commit may be unknown.
+    if (!has_lost &&
+        markers_->sealed_change_count == TRY(read_catalog_header(transaction)).change_count)
+      TRY(lock_guard(transaction));
+    for (const std::string& key : markers_->awaited_keys) {
+      if (TRY(has_own_marker(transaction, key)))
+        TRY(transaction.erase(kSequenceTree, get_sequence_marker_key(key)));
+    }
+    return {};
+  };
+  TransactionManager& manager = context_.shared.transaction_manager;
+  if (!markers_->awaited_keys.empty() && manager.is_available()) {
+    // Neither a cancellation nor a timeout of the statement reaches a new runner. A marker that
+    // remains delays its first rival.
+    const Result<void> result = manager.create_runner()->run_one_shot({}, erase_markers);
+    if (!result) spdlog::info("could not erase a sequence marker: {}", result.error()->message);
+  }
+  markers_.reset();
 }
 
 }  // namespace quorate

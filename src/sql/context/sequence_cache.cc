@@ -8,7 +8,6 @@
 #include "base/probe.h"
 #include "sql/catalog/system_trees.h"
 #include "sql/context/auxiliary_commit.h"
-#include "sql/context/replaced_counters.h"
 #include "sql/context/session_context.h"
 #include "sql/context/temporary_objects.h"
 #include "txn/conflict_error.h"
@@ -55,14 +54,6 @@ std::int64_t get_shared_range_size(const SequenceParameters& parameters,
       (absl::int128(next_value) - previous_value) / parameters.increment - 1;
   return static_cast<std::int64_t>(
       std::clamp<absl::int128>(foreign_count, 1, get_max_shared_range_size(parameters)));
-}
-
-SequenceParameters get_own_parameters(const SessionContext& context,
-                                      const SequenceSchema& sequence) {
-  std::optional<SequenceParameters> parameters =
-      find_sequence_parameters(*context.catalog, sequence.id);
-  CHECK(parameters, "sequence {} is not in the catalog of the statement", sequence.id);
-  return std::move(*parameters);
 }
 
 // An uncommitted ALTER SEQUENCE shares its counter with the committed definition, which would give
@@ -121,6 +112,7 @@ Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequenc
   if (is_temporary_id(sequence.id)) [[unlikely]] {
     return generate_temporary_value(sequence);
   }
+  TRY(replaced_counters_.mark_read_sequence(sequence));
   const VersionedCatalog& newest = *TRY(get_newest_catalog());
   const SequenceParameters parameters = TRY(resolve_parameters(sequence, newest));
   context_.used_trees.record_counter_read(parameters.counter_key);
@@ -140,7 +132,7 @@ Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequenc
     TRY(confirm_generation(range, newest.schema_version));
     if (needs_newest_value) {
       state.ordered_call_time = context_.shared.loop.get_time();
-      TRY(confirm_newest_range(range));
+      TRY(confirm_newest_range(sequence, range));
     }
     if (range.remaining_count == 0) {
       range = TRY(reserve_range(sequence, state, caller));
@@ -166,7 +158,7 @@ Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequenc
 }
 
 Result<std::int64_t> SequenceCache::generate_temporary_value(const SequenceSchema& sequence) {
-  const SequenceParameters parameters = get_own_parameters(context_, sequence);
+  const SequenceParameters parameters = get_own_parameters(sequence);
   SequenceCounter& counter = context_.temporary_objects->get_counter(parameters);
   const std::int64_t value = TRY(get_next_value(parameters, counter, sequence.name));
   counter = {.last_value = value, .is_called = true};
@@ -235,45 +227,75 @@ Result<void> SequenceCache::set_position(const SequenceSchema& sequence,
                                          SequencePosition position) {
   State& state = use_state(sequence.id);
   if (is_temporary_id(sequence.id)) {
-    const SequenceParameters parameters = get_own_parameters(context_, sequence);
+    const SequenceParameters parameters = get_own_parameters(sequence);
     TRY(check_position(sequence, parameters, position));
     context_.temporary_objects->get_counter(parameters) = {position.last_value, position.is_called};
     if (position.is_called) state.current_value = position.last_value;
     return {};
   }
-  CounterLog& log =
-      get_log(sequence, TRY(resolve_parameters(sequence, *TRY(get_newest_catalog()))));
-  if (!TRY(log.repeat_assignment(position))) {
+  const SequenceParameters parameters =
+      TRY(resolve_parameters(sequence, *TRY(get_newest_catalog())));
+  if (!TRY(get_log(sequence, parameters).repeat_assignment(position))) {
     // No rollback undoes the assignment, so position must not come from undecided or stale rows.
     if (context_.row_waiter != nullptr) TRY(context_.row_waiter->prepare_side_effect());
     if (context_.transaction_state.execution.has_read_tables || context_.used_trees.has_reads()) {
       TRY(context_.runner->confirm_reads(context_.get_shared_transaction()));
     }
     TRY(check_migration_rivals(sequence, state, position));
-    SequenceCounter new_counter;
-    TRY(context_.independent_runner->run_one_shot(
-        {}, [&](Transaction& transaction) -> Result<void> {
-          const SequenceParameters parameters =
-              TRY(resolve_parameters(sequence, *TRY(update_newest_catalog(transaction))));
-          TRY(check_position(sequence, parameters, position));
-          const SequenceCounter counter =
-              TRY(read_and_confirm_counter(transaction, sequence, parameters));
-          TRY(check_taken_values(transaction, sequence.id, position));
-          TRY(erase_foreign_marker(context_, transaction, parameters));
-          // The new schema version makes every session confirm its ranges.
-          transaction.mark_schema_change(kSequenceTree);
-          new_counter = {position.last_value, position.is_called, counter.generation + 1};
-          return write_counter(transaction, parameters, new_counter);
-        }));
+    const std::string counter_key = TRY(store_position(sequence, state, position));
     // Its schema version precedes the assignment, and so would confirm an older spare range.
     context_.transaction_state.execution.newest_catalog.reset();
-    state.written_counter = new_counter;
     state.range = {};
     state.taken.reset();
-    log.record_assignment(position);
+    context_.transaction_state.sequence_log.get_counter_log(sequence.id, counter_key)
+        .record_assignment(position);
   }
   if (position.is_called) state.current_value = position.last_value;
   return {};
+}
+
+Result<std::string> SequenceCache::store_position(const SequenceSchema& sequence, State& state,
+                                                  SequencePosition position) {
+  const bool may_defer = is_snapshot_counter(sequence, get_own_parameters(sequence)) &&
+                         replaced_counters_.needs_private_counter(sequence);
+  SequenceParameters parameters;
+  SequenceCounter new_counter;
+  bool is_deferred = false;
+  TRY(replaced_counters_.run_counter_change([&](Transaction& transaction) -> Result<void> {
+    parameters = TRY(resolve_parameters(sequence, *TRY(update_newest_catalog(transaction))));
+    TRY(check_position(sequence, parameters, position));
+    SequenceCounter counter = TRY(read_and_confirm_counter(transaction, sequence, parameters));
+    TRY(check_taken_values(transaction, sequence.id, position));
+    TRY(replaced_counters_.erase_rival_marker(transaction, parameters, {}));
+    // The new schema version makes every session confirm its ranges.
+    transaction.mark_schema_change(kSequenceTree);
+    new_counter = {position.last_value, position.is_called, ++counter.generation};
+    is_deferred = may_defer && moves_counter_backward(parameters, counter, position);
+    if (is_deferred) {
+      if (parameters.counter_key != sequence.counter_key) {
+        context_.transaction_state.execution.has_outdated_sequence = true;
+        return make_conflict_error(fmt::format(R"(a restart of sequence "{}")", sequence.name));
+      }
+      // The new generation discards the ranges, so the values follow position after a rollback too.
+      TRY(write_counter(transaction, parameters, counter));
+      TRY(replaced_counters_.store_marker(transaction, parameters));
+      const UniqueId private_key = context_.generate_unique_id();
+      parameters.counter_key.assign(private_key.begin(), private_key.end());
+    }
+    return write_counter(transaction, parameters, new_counter);
+  }));
+  if (is_deferred) replaced_counters_.add_private_counter(sequence, parameters.counter_key);
+  replaced_counters_.record_assignment(parameters.counter_key, new_counter);
+  state.written_counter = new_counter;
+  return std::move(parameters.counter_key);
+}
+
+SequenceParameters SequenceCache::get_own_parameters(const SequenceSchema& sequence) const {
+  std::optional<SequenceParameters> parameters =
+      find_sequence_parameters(*context_.catalog, sequence.id);
+  CHECK(parameters, "sequence {} is not in the catalog of the statement", sequence.id);
+  replaced_counters_.apply_private_counter(*parameters);
+  return std::move(*parameters);
 }
 
 // setval(s, nextval(s) + n) expects that the value is the newest of all sessions, as it is in
@@ -303,7 +325,7 @@ Result<void> SequenceCache::check_taken_values(Transaction& transaction, ObjectI
 
 Result<void> SequenceCache::check_migration_rivals(const SequenceSchema& sequence, State& state,
                                                    SequencePosition position) {
-  const SequenceParameters parameters = get_own_parameters(context_, sequence);
+  const SequenceParameters parameters = get_own_parameters(sequence);
   if (!context_.has_changed_shared_catalog() || !is_snapshot_counter(sequence, parameters)) {
     return {};
   }
@@ -311,8 +333,8 @@ Result<void> SequenceCache::check_migration_rivals(const SequenceSchema& sequenc
       TRY(context_.independent_runner->begin({.is_strong = true}));
   const SequenceCounter counter = TRY(read_counter(*newest, parameters));
   if (!moves_counter_backward(parameters, counter, position) ||
-      !TRY(has_unblocked_rival(context_, *newest, sequence, parameters,
-                               counter == state.written_counter))) {
+      !TRY(replaced_counters_.has_unblocked_rival(*newest, sequence, parameters,
+                                                  counter == state.written_counter))) {
     return {};
   }
   disable_cache_for_retry(state);
@@ -336,11 +358,12 @@ bool SequenceCache::may_derive_position(const TakenValue& taken, bool is_target,
 }
 
 Result<SequencePosition> SequenceCache::read_position(const SequenceSchema& sequence) {
-  SequenceParameters parameters = get_own_parameters(context_, sequence);
+  SequenceParameters parameters = get_own_parameters(sequence);
   if (is_temporary_id(sequence.id)) {
     const SequenceCounter& counter = context_.temporary_objects->get_counter(parameters);
     return SequencePosition{counter.last_value, counter.is_called};
   }
+  TRY(replaced_counters_.mark_read_sequence(sequence));
   // The transaction must not conflict with its own calls of nextval and setval.
   SequenceCounter counter =
       TRY(read_counter(*context_.transaction, parameters, ReadMode::kUntracked));
@@ -372,7 +395,7 @@ Result<SequencePosition> SequenceCache::read_position(const SequenceSchema& sequ
 }
 
 Result<std::int64_t> SequenceCache::prepare_change(const SequenceSchema& sequence) {
-  const SequenceParameters parameters = get_own_parameters(context_, sequence);
+  const SequenceParameters parameters = get_own_parameters(sequence);
   if (is_temporary_id(sequence.id))
     return context_.temporary_objects->get_counter(parameters).last_value;
   State& state = states_[sequence.id];
@@ -487,6 +510,7 @@ void SequenceCache::restore_current_values(const CurrentValues& saved) {
 
 void SequenceCache::rewind_transaction() {
   context_.transaction_state.sequence_log.rewind();
+  replaced_counters_.rewind_transaction();
   restore_current_values({.last_sequence_id = initial_last_sequence_id_});
   for (State* state : used_states_) {
     state->unconfirmed_counter.reset();
@@ -494,6 +518,7 @@ void SequenceCache::rewind_transaction() {
 }
 
 void SequenceCache::end_transaction() {
+  replaced_counters_.end_transaction();
   for (State* state : used_states_) {
     state->is_used = false;
     state->unconfirmed_counter.reset();
@@ -558,7 +583,7 @@ Result<SequenceParameters> SequenceCache::resolve_parameters(const SequenceSchem
                                                              const VersionedCatalog& newest) {
   ExecutionState& execution = context_.transaction_state.execution;
   const Catalog* snapshot = execution.snapshot_catalog.get();
-  SequenceParameters own = get_own_parameters(context_, sequence);
+  SequenceParameters own = get_own_parameters(sequence);
   if (snapshot == nullptr || snapshot == newest.catalog.get() ||
       find_sequence_parameters(*snapshot, sequence.id) != own) {
     return own;
@@ -612,21 +637,26 @@ Result<void> SequenceCache::confirm_generation(Range& range, std::uint64_t schem
 // Discards the remaining values of range if another reservation has followed it. The writer's own
 // state shows most of those. A round trip finds the others, once for each batch: a reservation
 // after its arrival is concurrent with all its statements.
-Result<void> SequenceCache::confirm_newest_range(Range& range) {
+Result<void> SequenceCache::confirm_newest_range(const SequenceSchema& sequence, Range& range) {
   const bool is_new_batch = range.batch_number != batch_number_;
   if (!is_new_batch && range.statement_number == statement_number_) return {};
   for (const bool is_strong : {false, true}) {
     if (range.remaining_count == 0 || (is_strong && !is_new_batch)) break;
     const std::unique_ptr<Transaction> transaction =
         TRY(context_.independent_runner->begin({.is_strong = is_strong}));
-    if (TRY(read_counter(*transaction, range.parameters)) != range.counter) {
-      range.size -= std::exchange(range.remaining_count, 0);
-    } else if (TRY(has_foreign_marker(context_, *transaction, range.parameters))) {
-      TRY(convert_unknown_outcome(
-          context_.independent_runner->run_one_shot({}, [&](Transaction& erasing_transaction) {
-            return erase_foreign_marker(context_, erasing_transaction, range.parameters);
-          })));
-    }
+    bool is_newest = TRY(read_counter(*transaction, range.parameters)) == range.counter;
+    const CounterUse use{.last_value = range.counter.last_value};
+    const auto erase_marker = [&](Transaction& later) -> Result<void> {
+      // The owner of the marker can have reserved values or committed in the meantime.
+      is_newest = TRY(resolve_parameters(sequence, *TRY(update_newest_catalog(later)))) ==
+                      range.parameters &&
+                  TRY(read_counter(later, range.parameters)) == range.counter;
+      return is_newest ? replaced_counters_.erase_rival_marker(later, range.parameters, use)
+                       : Result<void>();
+    };
+    if (is_newest && TRY(replaced_counters_.has_rival_marker(*transaction, range.parameters, use)))
+      TRY(convert_unknown_outcome(replaced_counters_.run_counter_change(erase_marker)));
+    if (!is_newest) range.size -= std::exchange(range.remaining_count, 0);
   }
   if (range.remaining_count > 0) {
     range.statement_number = statement_number_;
@@ -681,12 +711,12 @@ Result<SequenceCache::Range> SequenceCache::reserve_range(const SequenceSchema& 
         advance_counter(range.parameters, range.next_value, range.size, range.counter);
     TRY(check_counter_advances(sequence, *newest.catalog, range.parameters, counter,
                                range.counter));
-    if (caller == SequenceCaller::kExplicit) {
-      TRY(erase_foreign_marker(context_, transaction, range.parameters));
-    }
+    TRY(replaced_counters_.erase_rival_marker(
+        transaction, range.parameters,
+        {caller == SequenceCaller::kExplicit, range.counter.last_value}));
     return write_counter(transaction, range.parameters, range.counter);
   };
-  TRY(convert_unknown_outcome(context_.independent_runner->run_one_shot({}, reserve_values)));
+  TRY(convert_unknown_outcome(replaced_counters_.run_counter_change(reserve_values)));
   if (spare_start) spare_ranges.add_ranges(range.parameters, *spare_start);
   return range;
 }

@@ -10,6 +10,7 @@
 
 #include "base/result.h"
 #include "runtime/event_loop.h"
+#include "sql/context/replaced_counters.h"
 #include "sql/context/sequence_counter.h"
 #include "sql/context/sequence_log.h"
 
@@ -39,7 +40,10 @@ class SequenceCache {
     ObjectId last_sequence_id = 0;
   };
 
-  explicit SequenceCache(SessionContext& context) : context_(context) {}
+  explicit SequenceCache(SessionContext& context)
+      : context_(context), replaced_counters_(context) {}
+
+  ReplacedCounters& get_replaced_counters() { return replaced_counters_; }
 
   // Call when requests arrive. Their values follow every reservation acknowledged until then.
   void begin_batch() { ++batch_number_; }
@@ -151,6 +155,11 @@ class SequenceCache {
 
   Result<std::int64_t> generate_temporary_value(const SequenceSchema& sequence);
   void record_recent_value(ObjectId sequence_id, std::int64_t value);
+  // Stores position, in a private counter if ReplacedCounters needs one. Returns the counter's key.
+  Result<std::string> store_position(const SequenceSchema& sequence, State& state,
+                                     SequencePosition position);
+  // Returns those of context.catalog, with the private counter of sequence if it has one.
+  [[nodiscard]] SequenceParameters get_own_parameters(const SequenceSchema& sequence) const;
   State& use_state(ObjectId sequence_id);
   CounterLog& get_log(const SequenceSchema& sequence, const SequenceParameters& parameters);
   Result<const VersionedCatalog*> get_newest_catalog();
@@ -184,13 +193,14 @@ class SequenceCache {
   // Gives state one of the writer's SpareSequenceRanges, if one follows its earlier values.
   void take_spare_range(const SequenceParameters& parameters, State& state) const;
   Result<void> confirm_generation(Range& range, std::uint64_t schema_version);
-  Result<void> confirm_newest_range(Range& range);
+  Result<void> confirm_newest_range(const SequenceSchema& sequence, Range& range);
   Result<Range> reserve_range(const SequenceSchema& sequence, const State& state,
                               SequenceCaller caller);
   [[nodiscard]] std::int64_t choose_range_size(const Range& range, const State& state,
                                                bool is_contended) const;
 
   SessionContext& context_;
+  ReplacedCounters replaced_counters_;
   std::map<ObjectId, State> states_;
   std::vector<State*> used_states_;
   // Those of the current and the previous transaction.

@@ -10,17 +10,21 @@
 
 namespace quorate {
 
+SequenceParameters get_sequence_parameters(const Catalog& catalog, const SequenceSchema& sequence) {
+  return {.counter_key = sequence.counter_key,
+          .initial_value = sequence.initial_value,
+          .increment = sequence.increment,
+          .minimum = sequence.minimum,
+          .maximum = sequence.maximum,
+          .is_cyclic = sequence.is_cyclic,
+          .cache_size = catalog.find_cache_size(sequence)};
+}
+
 std::optional<SequenceParameters> find_sequence_parameters(const Catalog& catalog,
                                                            ObjectId sequence_id) {
   const auto* sequence = catalog.find_object<SequenceSchema>(sequence_id);
   if (sequence == nullptr) return std::nullopt;
-  return SequenceParameters{.counter_key = sequence->counter_key,
-                            .initial_value = sequence->initial_value,
-                            .increment = sequence->increment,
-                            .minimum = sequence->minimum,
-                            .maximum = sequence->maximum,
-                            .is_cyclic = sequence->is_cyclic,
-                            .cache_size = catalog.find_cache_size(*sequence)};
+  return get_sequence_parameters(catalog, *sequence);
 }
 
 Result<SequenceParameters> narrow_to_columns(const Catalog& catalog, const SequenceSchema& sequence,

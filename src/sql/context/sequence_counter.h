@@ -32,6 +32,8 @@ struct SequenceParameters {
   }
 };
 
+[[nodiscard]] SequenceParameters get_sequence_parameters(const Catalog& catalog,
+                                                         const SequenceSchema& sequence);
 // Returns nullopt if catalog has no such sequence.
 [[nodiscard]] std::optional<SequenceParameters> find_sequence_parameters(const Catalog& catalog,
                                                                          ObjectId sequence_id);

@@ -14,6 +14,7 @@
 #include "sql/catalog/trigger_queue.h"
 #include "sql/context/deferred_checks.h"
 #include "sql/context/deferred_constraints.h"
+#include "sql/context/described_relations.h"
 #include "sql/context/notification_log.h"
 #include "sql/context/outcome_log.h"
 #include "sql/context/pending_notifications.h"
@@ -51,9 +52,6 @@ struct ExecutionState {
   std::vector<ObjectId> unlocked_table_ids;
   // The tables whose writes LOCK TABLE has excluded, and whether only in SHARE mode.
   std::map<ObjectId, bool> is_shared_by_locked_table;
-  // See replaced_counters.h. The marker is unique to the transaction, and empty until it is needed.
-  std::set<ObjectId> marked_sequence_ids;
-  std::string sequence_marker;
   ExecutionKind kind = ExecutionKind::kInteractive;
   // Maintained by UndoLog.
   bool has_savepoint = false;
@@ -115,6 +113,7 @@ struct TransactionState {
   std::vector<std::shared_ptr<const Catalog>> seen_catalogs;
   // seen_catalogs has reached its limit, and is incomplete.
   bool has_unrecorded_catalog = false;
+  DescribedRelations described_relations;
   SequenceLog sequence_log;
   ReplayLog replay_log;
   ExecutionState execution;

@@ -325,9 +325,10 @@ class ExtendedQuery final : public Batch {
 
   Result<void> prepare_statement(const ParseRequest& request) {
     if (request.statement_name.empty()) session_.statements.remove_statement("");
-    return session_.statements.add_statement(
-        request.statement_name,
-        TRY(session_.executor.prepare_statement(TRY(parse_statement(request)))));
+    std::shared_ptr<PreparedStatement> statement =
+        TRY(session_.executor.prepare_statement(TRY(parse_statement(request))));
+    record_described_relations(context_, *statement);
+    return session_.statements.add_statement(request.statement_name, std::move(statement));
   }
 
   Result<void> bind_parameters(const BindRequest& request, std::span<const Type> types,

@@ -5,7 +5,6 @@
 
 #include "sql/binder/binder.h"
 #include "sql/context/notification_listener.h"
-#include "sql/context/replaced_counters.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/temporary_definitions.h"
 #include "sql/evaluator/row_expression.h"
@@ -140,7 +139,8 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::DdlStatement& s
   const std::optional<std::uint64_t> row_count = result.row_count;
   const auto* routine = result.catalog->find_object<RoutineSchema>(result.routine_id);
   transactions_.apply_schema_change(std::move(result));
-  if (transactions_.is_interactive()) TRY(mark_changed_sequences(context_));
+  if (transactions_.is_interactive())
+    TRY(context_.sequences.get_replaced_counters().mark_changed_sequences());
   if (routine != nullptr) TRY(plpgsql::validate_routine(context_, *routine));
   TRY(fire_truncate_triggers(context_, statement, /*is_before=*/false));
   return row_count ? make_counted_tag("SELECT", *row_count) : CommandTag{statement.tag};
@@ -247,6 +247,7 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::Prepare& statem
                                         ast::Statement{statement.query}, std::move(types));
   const std::shared_ptr<PreparedStatement> prepared = TRY(prepare_statement(std::move(parsed)));
   TRY(statements_.add_statement(statement.name, prepared));
+  record_described_relations(context_, *prepared);
   if (context_.definer_depth > 0) {
     std::erase_if(definer_statements_, [](const auto& entry) { return entry.second.expired(); });
     definer_statements_[statement.name] = prepared;
@@ -478,6 +479,10 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::LockTables& sta
   }
   TRY(portals_.buffer_running_portals());
   TRY(lock_tables(statement, context_, transactions_));
+  for (const ast::QualifiedName& name : statement.tables) {
+    record_described_relation(
+        context_, get_relation_id(TRY(context_.resolve_visible_relation(name.schema, name.name))));
+  }
   return CommandTag{"LOCK TABLE"};
 }
 

@@ -354,12 +354,81 @@ TEST_F(SequenceCacheTest, NewCounterBehindAValueTakenDuringItsMigrationFails) {
     peer_.run_statements("SELECT setval('ids', 1, false)");
     generate_values(peer_, 4);
     session_.run_statements(fmt::format("BEGIN; {}", migration));
-    EXPECT_THAT(generate_values(peer_, 1), has_responses("5"));
+    // It waits for a retry until the timeout.
+    loop_.run_on_fiber([&] { EXPECT_THAT(generate_values(peer_, 1), has_responses("5")); });
     EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("ERROR 40001")) << migration;
   }
   session_.run_statements("BEGIN; ALTER SEQUENCE ids RESTART WITH 100");
-  generate_values(peer_, 1);
+  loop_.run_on_fiber([&] { generate_values(peer_, 1); });
   EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("COMMIT"));
+}
+
+constexpr std::string_view kRestartAfterNextValue =
+    "DO $$ BEGIN ALTER SEQUENCE ids MAXVALUE 99999;"
+    "EXECUTE 'ALTER SEQUENCE ids RESTART WITH ' || nextval('ids') + 1; END $$";
+
+TEST_F(SequenceCacheTest, RestartAfterTheNextValueRepeatsNoValueTakenBeforeAnyOfItsCommits) {
+  std::set<std::string> values;
+  const auto take_value = [&] { EXPECT_TRUE(values.insert(generate_values(peer_, 1)[0]).second); };
+  for (const bool is_interactive : {false, true}) {
+    for (int skipped_count = 0; skipped_count < 8; ++skipped_count) {
+      SCOPED_TRACE(skipped_count);
+      run_before_commit(take_value, skipped_count);
+      loop_.run_on_fiber([&] {
+        if (is_interactive) session_.run_statements("BEGIN");
+        EXPECT_THAT(session_.execute_query(kRestartAfterNextValue), has_responses("DO"));
+        if (is_interactive) session_.execute_query("COMMIT");
+        writer_.before_commit = nullptr;
+        take_value();
+      });
+      loop_.advance(std::chrono::seconds(20));
+    }
+  }
+}
+
+TEST_F(SequenceCacheTest, NewCounterRepeatsNoValueInItsOwnTransaction) {
+  session_.run_statements("BEGIN; ALTER SEQUENCE ids RESTART WITH 1");
+  generate_values(session_, 100);
+  generate_values(peer_, 1);
+  EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("ERROR 40001"));
+}
+
+TEST_F(OutdatedRangeTest, BackwardSetvalUnderALockTakesEffectWithItsCommit) {
+  for (const char* lock : {"LOCK orders", "LOCK orders IN SHARE MODE", "TRUNCATE orders",
+                           "ALTER TABLE orders ALTER id DROP NOT NULL, ALTER id SET NOT NULL"}) {
+    for (const auto& [end, next_value] : {std::pair("ROLLBACK", "101"), {"COMMIT", "22"}}) {
+      SCOPED_TRACE(fmt::format("{}; {}", lock, end));
+      loop_.run_on_fiber([&] {
+        session_.run_statements("SELECT setval('ids', 100)");
+        session_.run_statements(fmt::format("BEGIN; {}; SELECT setval('ids', 20)", lock));
+        EXPECT_THAT(generate_values(session_, 1), has_responses("21"));
+        EXPECT_THAT(session_.select_rows("SELECT last_value FROM ids"), has_responses("21"));
+        EXPECT_THAT(peer_.select_rows("SELECT last_value FROM ids"), has_responses("100"));
+        EXPECT_THAT(session_.execute_query(end), has_responses(end));
+        EXPECT_THAT(generate_values(peer_, 1), has_responses(next_value));
+      });
+    }
+  }
+}
+
+TEST_F(OutdatedRangeTest, RolledBackDeferredSetvalStillDiscardsTheRanges) {
+  loop_.run_on_fiber([&] {
+    peer_.run_statements("BEGIN; LOCK orders; SELECT 1");
+    peer_.run_statements("SELECT setval('ids', 6); ROLLBACK");
+    EXPECT_THAT(insert_orders(session_, 1), has_responses("15"));
+  });
+}
+
+TEST_F(SequenceCacheTest, DeferredSetvalLosesToAnInsertOfAFetchedValue) {
+  session_.run_statements(
+      "CREATE TABLE orders (id bigint); INSERT INTO orders VALUES (nextval('ids'))");
+  peer_.run_statements("BEGIN; INSERT INTO orders VALUES (nextval('ids'))");
+  session_.run_statements(
+      "BEGIN ISOLATION LEVEL REPEATABLE READ; ALTER TABLE orders ADD note text;"
+      "SELECT setval('ids', max(id)) FROM orders");
+  peer_.run_statements("COMMIT");
+  EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("ERROR 40001"));
+  EXPECT_THAT(peer_.select_rows("SELECT nextval('ids') > 2"), has_responses("t"));
 }
 
 TEST_F(SequenceCacheTest, BlockAllocationSkipsAnOutdatedRangeOfItsOwnTransaction) {
