@@ -8,10 +8,10 @@
 
 #include "base/check.h"
 #include "runtime/fiber.h"
+#include "sql/catalog/current_privileges.h"
 #include "sql/catalog/relation_uses.h"
 #include "sql/catalog/system_trees.h"
 #include "sql/context/notification_listener.h"
-#include "sql/context/replaced_counters.h"
 #include "sql/context/temporary_objects.h"
 #include "sql/ddl/post_commit.h"
 #include "sql/ddl/schema_proposal.h"
@@ -111,6 +111,8 @@ Result<void> TransactionController::check_snapshot_import() const {
 Result<void> TransactionController::import_snapshot(std::shared_ptr<const OpenSnapshot> snapshot) {
   TRY(context_.settings.set_value("transaction_read_only", "on", /*is_local=*/true,
                                   has_fixed_modes()));
+  TRY(refresh_catalog());
+  privilege_catalog_ = context_.get_catalog();
   state_.imported_snapshot = std::move(snapshot);
   return acquire_snapshot();
 }
@@ -595,6 +597,9 @@ TransactionOptions TransactionController::get_options() const {
 Result<void> TransactionController::attach_transaction(Transaction& transaction) {
   context_.set_transaction(&transaction);
   TRY(context_.load_catalog(transaction));
+  if (privilege_catalog_) [[unlikely]] {
+    context_.set_catalog(apply_current_privileges(context_.get_catalog(), *privilege_catalog_));
+  }
   record_seen_catalog(context_);
   state_.execution.snapshot_catalog = context_.get_catalog();
   state_.execution.snapshot_schema_version = transaction.get_schema_version();
@@ -634,6 +639,8 @@ Result<void> TransactionController::prepare_commit() {
     context_.set_catalog(
         TRY(drop_temporary_objects(context_, context_.get_catalog(), /*is_commit=*/true)));
   }
+  if (state_.execution.has_writing_statement) TRY(validate_described_relations(context_));
+  TRY(context_.sequences.get_replaced_counters().prepare_commit());
   TRY(exclude_open_writes(context_));
   const ExecutionState& execution = state_.execution;
   const bool is_replay = execution.kind == ExecutionKind::kReplay;
@@ -642,7 +649,6 @@ Result<void> TransactionController::prepare_commit() {
   if (execution.has_writing_statement && get_options().is_read_committed)
     TRY(validate_relation_reads(context_, /*keeps_all_writes=*/!execution.has_used_savepoint));
   if (!is_replay) {
-    TRY(record_rewound_counters(context_));
     TRY(cover_concurrent_writes(context_,
                                 {execution.snapshot_catalog->get_shared_part(),
                                  Catalog::get_shared_part(context_.get_catalog()),
@@ -655,7 +661,6 @@ Result<void> TransactionController::prepare_commit() {
       state_.execution.has_writing_statement) {
     context_.transaction->mark_schema_change(kBarrierTree);
   }
-  TRY(check_replaced_counters(context_));
   TRY(validate_locks());
   TRY(prepare_slot_commit(context_));
   if (!context_.changes.is_empty())
@@ -804,6 +809,7 @@ void TransactionController::end_transaction(bool is_committed) {
   ++context_.evaluation.random.seed_low;
   context_.evaluation.random.counter = 0;
   if (state_.may_be_retry) retry_detector_.end_transaction(state_.has_lost);
+  privilege_catalog_.reset();
   inherited_modes_.modes.clear();
   undo_log_.clear_savepoints();
   state_ = {};

@@ -43,7 +43,7 @@ class TransactionController {
 
   // Fails unless import_snapshot may be called.
   [[nodiscard]] Result<void> check_snapshot_import() const;
-  // Makes the transaction read snapshot, and makes it read-only.
+  // Makes the transaction read snapshot, and makes it read-only. Its privileges stay current.
   Result<void> import_snapshot(std::shared_ptr<const OpenSnapshot> snapshot);
 
   // Acquires a snapshot for one statement. Under READ COMMITTED, that may replace the catalog.
@@ -169,6 +169,8 @@ class TransactionController {
   TransactionState& state_ = context_.transaction_state;
   // Null in a one-shot transaction, whose runner owns context_.transaction.
   std::unique_ptr<Transaction> interactive_transaction_;
+  // Null unless the transaction has imported a snapshot: the current catalog at that time.
+  std::shared_ptr<const Catalog> privilege_catalog_;
   RetryDetector retry_detector_;
   // What AND CHAIN has passed on to the current transaction.
   ast::BeginTransaction inherited_modes_;
