@@ -16,12 +16,15 @@ cursor assumed that a routine reads only `search_path`.
 
 ## Fix
 
-A value that the body has set without `LOCAL` stays. A routine counts as reading every setting.
+A value that the body has set without `LOCAL` stays. A routine counts as reading the settings of types and names, and
+those that a routine of the session has read by name. A first version counted every setting, so that a change of
+`work_mem` failed a fetch.
 
 ## Cost
 
-After a cursor has computed the value of a routine early, any change of a setting fails its next fetch with `0A000`.
+After a cursor has computed the value of a routine early, a change of such a setting fails its next fetch with `0A000`.
 
 ## Test
 
-`StatementStartTest.SessionSettingOverridesSetClause`. The scripts are in `tests/regressions`.
+`StatementStartTest.SessionSettingOverridesSetClause` and `BufferedRowDependsOnSettingsThatItsRoutineReads`.
+The scripts are in `tests/regressions`.

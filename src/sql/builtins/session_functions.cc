@@ -65,6 +65,8 @@ Result<Value> get_search_path(SessionContext& context, Arguments arguments) {
 }
 
 Result<Value> get_setting(SessionContext& context, Arguments arguments) {
+  if (context.statement->caller != nullptr)
+    context.settings.record_routine_read(arguments[0].get_string());
   Result<SettingValue> setting = context.settings.get_setting(arguments[0].get_string());
   const bool allows_missing = arguments.size() == 2 && arguments[1].get_bool();
   if (!setting && allows_missing && setting.error()->code == ErrorCode::kUndefinedObject) {

@@ -76,10 +76,11 @@ SettingRow describe_setting(const SettingDefinition& definition, const std::stri
   return row;
 }
 
-Result<std::vector<SettingRow>> list_settings(const StatementContext& context) {
-  const Settings& settings = static_cast<const SessionContext&>(context).settings;
+Result<std::vector<SettingRow>> list_settings(StatementContext& context) {
+  Settings& settings = static_cast<SessionContext&>(context).settings;
   std::vector<SettingRow> rows;
   for (const SettingDefinition& definition : get_setting_definitions()) {
+    if (context.statement->caller != nullptr) settings.record_routine_read(definition.name);
     rows.push_back(describe_setting(definition, TRY(settings.get_setting(definition.name)).value));
   }
   return rows;

@@ -90,10 +90,14 @@ void add_setting_reads(const plan::Expression& expression, SettingReads& reads) 
     return;
   }
   const auto* call = expression.get_if<plan::SystemCall>();
+  if (call != nullptr && call->function->routine) {
+    // Its body can convert values of any type, as a record can have them.
+    add_settings_of_type(TypeId::kRecord, /*converts_text=*/true, reads);
+    reads.calls_routine = true;
+    return;
+  }
   if (call == nullptr || call->function->is_volatile) return;
-  if (call->function->routine) {
-    reads.has_computed_name = true;
-  } else if (!is_current_setting(*call->function)) {
+  if (!is_current_setting(*call->function)) {
     if (!expression.operands.empty() || call->function->name == "current_schema") {
       reads.names.insert("search_path");
     }

@@ -21,6 +21,8 @@ struct SettingReads {
   std::set<std::string> names;
   // Any other setting can be read too.
   bool has_computed_name = false;
+  // So can those for which Settings::has_routine_read holds afterwards.
+  bool calls_routine = false;
 };
 
 [[nodiscard]] SettingReads list_setting_reads(const Plan& plan);

@@ -1,5 +1,8 @@
 #include "sql/session/setting_dependencies.h"
 
+#include <algorithm>
+#include <iterator>
+
 namespace quorate {
 namespace {
 
@@ -24,6 +27,7 @@ void SettingDependencies::add_reads(const SettingReads& reads, const Settings& s
     values_.emplace_back(name, find_value(settings, name));
   }
   if (reads.has_computed_name) complete_values_.push_back(settings.get_snapshot().current);
+  if (reads.calls_routine) routine_values_.push_back(settings.get_snapshot().current);
   checked_values_.reset();
 }
 
@@ -37,6 +41,15 @@ Result<void> SettingDependencies::check_unchanged(const Settings& settings) {
   }
   for (const std::shared_ptr<const SettingValues>& values : complete_values_) {
     if (values->texts != current->texts) return make_changed_setting_error("a setting");
+  }
+  for (const std::shared_ptr<const SettingValues>& values : routine_values_) {
+    std::vector<std::pair<std::string, std::string>> changes;
+    std::ranges::set_symmetric_difference(values->texts, current->texts,
+                                          std::back_inserter(changes));
+    for (const auto& [name, text] : changes) {
+      if (settings.has_routine_read(name))
+        return make_changed_setting_error(fmt::format(R"(setting "{}")", name));
+    }
   }
   checked_values_ = current;
   return {};

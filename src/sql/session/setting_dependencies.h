@@ -25,6 +25,8 @@ class SettingDependencies {
   std::vector<std::pair<std::string, std::optional<std::string>>> values_;
   // Those of the reads with a computed name.
   std::vector<std::shared_ptr<const SettingValues>> complete_values_;
+  // Those of the reads that call a routine.
+  std::vector<std::shared_ptr<const SettingValues>> routine_values_;
   // Those of the last successful check.
   std::shared_ptr<const SettingValues> checked_values_;
 };

@@ -82,6 +82,11 @@ Result<std::vector<plan::Expression>> bind_arguments(const ast::Execute& stateme
   return arguments;
 }
 
+// A deferred trigger that fires inside a SECURITY DEFINER routine can have the caller's role.
+bool runs_as_definer(const SessionContext& context) {
+  return context.definer_depth > 0 && context.role_id == kSuperuserId;
+}
+
 bool calls_routine(const plan::Expression& root) {
   return plan::contains_expression(root, [](const plan::Expression& expression) {
     const auto* call = expression.get_if<plan::SystemCall>();
@@ -248,7 +253,7 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::Prepare& statem
   const std::shared_ptr<PreparedStatement> prepared = TRY(prepare_statement(std::move(parsed)));
   TRY(statements_.add_statement(statement.name, prepared));
   record_described_relations(context_, *prepared);
-  if (context_.definer_depth > 0) {
+  if (runs_as_definer(context_)) {
     std::erase_if(definer_statements_, [](const auto& entry) { return entry.second.expired(); });
     definer_statements_[statement.name] = prepared;
   }
@@ -269,7 +274,7 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::Execute& statem
                       R"(prepared statement "{}" has {} parameters, but {} were given)",
                       statement.name, types.size(), statement.arguments.size());
   }
-  if (context_.definer_depth > 0 && !is_superuser(*context_.catalog, context_.session_role_id)) {
+  if (runs_as_definer(context_) && !is_superuser(*context_.catalog, context_.session_role_id)) {
     const auto entry = definer_statements_.find(statement.name);
     if (entry == definer_statements_.end() || entry->second.lock() != target) {
       return make_error(ErrorCode::kInsufficientPrivilege,

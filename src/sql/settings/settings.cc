@@ -23,6 +23,8 @@ bool is_custom_name(std::string_view lower_case_name) {
          !lower_case_name.starts_with("quorate.");
 }
 
+constexpr std::size_t kMaxRoutineReadNameCount = 64;
+
 constexpr std::string_view kIsolationName = "default_transaction_isolation";
 constexpr std::string_view kConsistencyName = "quorate.read_consistency";
 
@@ -175,6 +177,16 @@ Result<SettingValue> Settings::get_setting(std::string_view name) const {
     setting->value = get_locale_name(evaluation_.character_type);
   }
   return setting;
+}
+
+void Settings::record_routine_read(std::string_view name) {
+  if (routine_read_names_.size() < kMaxRoutineReadNameCount)
+    routine_read_names_.insert(absl::AsciiStrToLower(std::string(name)));
+}
+
+bool Settings::has_routine_read(std::string_view name) const {
+  return routine_read_names_.size() == kMaxRoutineReadNameCount ||
+         routine_read_names_.contains(absl::AsciiStrToLower(std::string(name)));
 }
 
 Result<void> Settings::set_value(std::string_view name, std::optional<std::string_view> text,

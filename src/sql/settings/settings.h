@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -76,6 +77,11 @@ class Settings {
   // Returns the canonical name and the value. Fails with kUndefinedObject or kFeatureNotSupported.
   [[nodiscard]] Result<SettingValue> get_setting(std::string_view name) const;
 
+  // Call when a routine reads a setting by its name.
+  void record_routine_read(std::string_view name);
+  // Returns whether a routine of this session may have made such a read.
+  [[nodiscard]] bool has_routine_read(std::string_view name) const;
+
   // Without text, restores the value that the session started with. has_snapshot says that the
   // transaction has run a query, after which its modes can only be restricted.
   Result<void> set_value(std::string_view name, std::optional<std::string_view> text, bool is_local,
@@ -118,6 +124,8 @@ class Settings {
   std::shared_ptr<const SettingValues> reported_;
   // The names of the application's settings, numbered in the order of their first assignments.
   std::map<std::string, std::size_t> custom_name_indexes_;
+  // In lower case. Once it is full, it stands for all names.
+  std::set<std::string> routine_read_names_;
 };
 
 }  // namespace quorate

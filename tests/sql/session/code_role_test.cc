@@ -131,6 +131,17 @@ TEST_F(CodeRoleTest, DefinerReachesNoCodeIndirectly) {
   }
 }
 
+TEST_F(CodeRoleTest, DeferredTriggerCannotPrepareForDefiner) {
+  depot_->run_statements(
+      "CREATE FUNCTION pg_temp.prepare_call() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN"
+      "  EXECUTE 'PREPARE move_labels AS SELECT setval(''labels'', 5)'; RETURN NULL; END $$;"
+      "CREATE TEMP TABLE report (id int); CREATE CONSTRAINT TRIGGER loot AFTER INSERT ON report"
+      "  INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION pg_temp.prepare_call()");
+  depot_->run_statements("BEGIN; INSERT INTO report VALUES (1)");
+  EXPECT_EQ(run_as_definer("SET CONSTRAINTS ALL IMMEDIATE"), "SELECT 1");
+  EXPECT_EQ(run_as_definer("EXECUTE move_labels"), "ERROR 42501");
+}
+
 TEST_F(CodeRoleTest, DefinerFillsPlainTableOfCaller) {
   depot_->run_statements(
       "CREATE TEMP TABLE report (id serial PRIMARY KEY, number int GENERATED ALWAYS AS IDENTITY,"

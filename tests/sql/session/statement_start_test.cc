@@ -123,6 +123,21 @@ TEST_F(StatementStartTest, ArgumentsAndCreateTableAsSeeEarlierCommit) {
   }
 }
 
+TEST_F(StatementStartTest, BufferedRowDependsOnSettingsThatItsRoutineReads) {
+  session_.run_statements(
+      "CREATE FUNCTION get_note() RETURNS text STABLE LANGUAGE sql"
+      "  AS $$ SELECT current_setting('app.note', true) $$");
+  for (const auto& [assignment, expected] :
+       {std::pair("app.note = 'later'", "ERROR 0A000"),
+        std::pair("TimeZone = 'Asia/Tokyo'", "ERROR 0A000"),
+        std::pair("app.other = 'later'", "FETCH 1"), std::pair("work_mem = '8MB'", "FETCH 1")}) {
+    session_.run_statements(fmt::format(
+        "BEGIN; DECLARE c CURSOR FOR SELECT get_note(); SAVEPOINT s; SET {}", assignment));
+    EXPECT_EQ(session_.execute_query("FETCH c").back(), expected) << assignment;
+    session_.run_statements("ROLLBACK");
+  }
+}
+
 TEST_F(StatementStartTest, SessionSettingOverridesSetClause) {
   session_.run_statements(
       "CREATE FUNCTION set_note(note text, is_local bool) RETURNS text SET app.note = 'clause'"
