@@ -231,11 +231,18 @@ class ConstraintTask {
     return drop_incomplete_object();
   }
 
-  // An index that a concurrent REINDEX has completed is in use, and stays.
+  // An object stays if another statement has completed it, or if a constraint of the partitioned
+  // table has adopted it.
   Result<void> drop_incomplete_object() {
     return run_step([&](CatalogEditor& editor, TableSchema& table) -> Result<void> {
-      const IndexSchema* index = table.find_index(constraint_.id);
-      if (index != nullptr && index->is_readable) return {};
+      const auto is_adopted = [&](const auto& part) {
+        return part.id == constraint_.id && part.inherited_id != 0;
+      };
+      if (*find_completion_flag(table, constraint_.id) ||
+          std::ranges::any_of(table.checks, is_adopted) ||
+          std::ranges::any_of(table.foreign_keys, is_adopted)) {
+        return {};
+      }
       return drop_constraint(editor, constraint_, /*cascades=*/false);
     });
   }

@@ -36,6 +36,28 @@ TEST_F(IncompleteChangeTest, BuildThatAnotherDefinitionReplacesGetsASerializatio
   EXPECT_THAT(session_.execute_query(kCreateIndex), has_responses("ERROR 40001"));
 }
 
+TEST_F(IncompleteChangeTest, FailedValidationKeepsAConstraintThatAnotherHasValidated) {
+  for (const auto& [definition, commit_count] :
+       {std::pair("CHECK (code > 0)", 1), {"FOREIGN KEY (code) REFERENCES depot", 2}}) {
+    SCOPED_TRACE(definition);
+    session_.run_statements("UPDATE route SET code = -1 WHERE id = 1100");
+    // The scan fails after commit_count commits, and the next one would drop the constraint.
+    run_before_commit(
+        [this] {
+          peer_.run_statements("UPDATE route SET code = 1 WHERE id = 1100");
+          peer_.run_statements("ALTER TABLE route VALIDATE CONSTRAINT known_code");
+        },
+        commit_count);
+    EXPECT_THAT(session_.execute_query(
+                    fmt::format("ALTER TABLE route ADD CONSTRAINT known_code {}", definition)),
+                testing::ElementsAre(testing::StartsWith("ERROR 23")));
+    EXPECT_THAT(
+        peer_.select_rows("SELECT convalidated FROM pg_constraint WHERE conname = 'known_code'"),
+        has_responses("t"));
+    session_.run_statements("ALTER TABLE route DROP CONSTRAINT IF EXISTS known_code");
+  }
+}
+
 TEST_F(IncompleteChangeTest, DoNothingSkipsTheDuplicatesOfAnIncompleteIndex) {
   // The index has been loaded before the third commit, and is maintained after it.
   run_before_commit(
