@@ -83,6 +83,18 @@ std::vector<const TableSchema*> list_partition_ancestors(const Catalog& catalog,
   return ancestors;
 }
 
+bool has_left_partitioned_table(const Catalog& old_catalog, const TableSchema& old_table,
+                                const Catalog& catalog) {
+  const auto* table = catalog.find_object<TableSchema>(old_table.id);
+  std::vector<const TableSchema*> ancestors;
+  if (table != nullptr) ancestors = list_partition_ancestors(catalog, *table);
+  return std::ranges::any_of(
+      list_partition_ancestors(old_catalog, old_table), [&](const TableSchema* old_ancestor) {
+        return catalog.find_any_object(old_ancestor->id) != nullptr &&
+               std::ranges::count(ancestors, old_ancestor->id, &TableSchema::id) == 0;
+      });
+}
+
 const IndexSchema* find_inheriting_index(const TableSchema& partition, ObjectId inherited_id) {
   const auto index = std::ranges::find(partition.indexes, inherited_id, &IndexSchema::inherited_id);
   return index == partition.indexes.end() ? nullptr : &*index;

@@ -50,6 +50,10 @@ void append_partition_key(const TableSchema& table, std::size_t position, const 
 [[nodiscard]] std::vector<const TableSchema*> list_partition_ancestors(const Catalog& catalog,
                                                                        const TableSchema& table);
 
+// Returns whether catalog has a partitioned table that was above old_table, and no longer is.
+[[nodiscard]] bool has_left_partitioned_table(const Catalog& old_catalog,
+                                              const TableSchema& old_table, const Catalog& catalog);
+
 // Returns the index of partition that inherits the index inherited_id, or nullptr.
 [[nodiscard]] const IndexSchema* find_inheriting_index(const TableSchema& partition,
                                                        ObjectId inherited_id);

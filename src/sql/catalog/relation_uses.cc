@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "sql/catalog/partitions.h"
 #include "sql/catalog/system_trees.h"
 #include "txn/conflict_error.h"
 
@@ -30,8 +31,7 @@ bool has_same_definition(const Catalog& old_catalog, const Catalog& catalog, Obj
   const auto& old_table = std::get<TableSchema>(*old_object);
   const auto& table = std::get<TableSchema>(*object);
   return table.get_clustered_index().tree == old_table.get_clustered_index().tree &&
-         (old_table.partitioned_table_id == 0 ||
-          old_table.partitioned_table_id == table.partitioned_table_id) &&
+         !has_left_partitioned_table(old_catalog, old_table, catalog) &&
          std::ranges::mismatch(old_table.columns, table.columns, are_columns_equal).in1 ==
              old_table.columns.end();
 }

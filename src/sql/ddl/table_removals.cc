@@ -11,18 +11,6 @@
 namespace quorate {
 namespace {
 
-bool has_left_partitioned_table(const Catalog& old_catalog, const TableSchema& old_table,
-                                const Catalog& catalog) {
-  const auto* table = catalog.find_object<TableSchema>(old_table.id);
-  std::vector<const TableSchema*> ancestors;
-  if (table != nullptr) ancestors = list_partition_ancestors(catalog, *table);
-  return std::ranges::any_of(
-      list_partition_ancestors(old_catalog, old_table), [&](const TableSchema* old_ancestor) {
-        return catalog.find_any_object(old_ancestor->id) != nullptr &&
-               std::ranges::count(ancestors, old_ancestor->id, &TableSchema::id) == 0;
-      });
-}
-
 // What the defaults of an insert into a table, directly or through its ancestors, depend on.
 struct DefaultSources {
   std::set<ObjectId> object_ids;
