@@ -60,6 +60,11 @@ const ScopeColumn* find_slot_column(std::span<const ScopeColumn> columns, plan::
   return column == columns.end() ? nullptr : &*column;
 }
 
+bool lacks_table_oid(const ScopeTable& table) {
+  return table.schema != nullptr && !table.requires_qualifier && table.system_columns.empty() &&
+         std::ranges::count(table.columns, "tableoid", &ScopeColumn::name) == 0;
+}
+
 // An empty qualifier matches any table.
 bool has_system_table(const Scope& scope, std::string_view qualifier) {
   return std::ranges::any_of(scope.tables,
@@ -167,6 +172,9 @@ Result<const ScopeColumn*> resolve_column(const Scope& scope,
       for (const ScopeTable& table : level->tables) {
         if (!table.requires_qualifier) TRY(match_column(table, reference.column, match));
       }
+      // In PostgreSQL, each stored table has this column, which hides that of an outer query.
+      if (reference.column == "tableoid" && std::ranges::any_of(level->tables, lacks_table_oid))
+        return make_undefined_column_error(scope, reference);
       if (match != nullptr && !level->shares_parent_level) break;
     }
   }

@@ -33,3 +33,11 @@ DO $$ BEGIN INSERT INTO scans VALUES (1, '', 'missing'); ALTER TABLE scans DROP 
 DO $$ BEGIN INSERT INTO scans VALUES (1, '', 'missing'); DROP TABLE scans_1; END $$;
 DO $$ BEGIN INSERT INTO scans VALUES (1, '', 'missing'); TRUNCATE depots CASCADE; END $$;
 DO $$ BEGIN DELETE FROM routes; ALTER TABLE routes ALTER code TYPE varchar(20); END $$;
+
+-- The tableoid of an outer query is visible only if the subquery has no table.
+SELECT (SELECT tableoid::regclass::text) FROM routes;
+SELECT (SELECT routes.tableoid::regclass::text FROM stops) FROM routes;
+
+-- unsupported
+SELECT (SELECT tableoid FROM stops) FROM routes;
+SELECT (SELECT tableoid FROM routes_1) FROM pg_class;
