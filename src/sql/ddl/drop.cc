@@ -230,6 +230,17 @@ class ObjectDropper {
     return drop_dependent_parts(id, description);
   }
 
+  // A drop adds no dependency, so one listing serves all its objects.
+  Result<bool> may_have_dependent_parts(ObjectId id) {
+    if (!referenced_ids_) {
+      referenced_ids_.emplace();
+      for (const Dependency& dependency : TRY(list_dependencies(editor_.get_catalog()))) {
+        referenced_ids_->insert(dependency.referenced_id);
+      }
+    }
+    return referenced_ids_->contains(id);
+  }
+
   Result<void> drop_dependent_parts(ObjectId id, std::string_view description) {
     const absl::Cleanup leave_level = [this] { --depth_; };
     if (++depth_ > kMaxDepth) {
@@ -237,6 +248,7 @@ class ObjectDropper {
                         "the drop cascades through a chain of more than {} indexes and types",
                         kMaxDepth);
     }
+    if (!TRY(may_have_dependent_parts(id))) return {};
     // Each expression is bound before the loop below drops what it may name.
     std::vector<Dependency> dependencies;
     for (const Dependency& dependency : TRY(list_dependents(editor_.get_catalog(), id))) {
@@ -306,6 +318,7 @@ class ObjectDropper {
   bool cascades_;
   std::set<ObjectId> targets_;
   std::set<ObjectId> dropped_ids_;
+  std::optional<std::set<ObjectId>> referenced_ids_;
   int depth_ = 0;
 };
 
