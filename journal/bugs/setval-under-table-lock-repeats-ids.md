@@ -27,5 +27,5 @@ so it conflicts with another one. Unmeasured.
 
 ## Test
 
-The script, in `tests/regressions`, `OutdatedRangeTest.BackwardSetvalUnderALockTakesEffectWithItsCommit`, `OutdatedRangeTest.RolledBackDeferredSetvalStillDiscardsTheRanges` and
+The script and `sequence_resynchronization_beside_inserts.py`, in `tests/regressions`, `OutdatedRangeTest.BackwardSetvalUnderALockTakesEffectWithItsCommit`, `OutdatedRangeTest.RolledBackDeferredSetvalStillDiscardsTheRanges` and
 `SequenceCacheTest.DeferredSetvalLosesToAnInsertOfAFetchedValue`.

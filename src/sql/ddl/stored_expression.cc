@@ -10,6 +10,7 @@
 #include "sql/binder/binder.h"
 #include "sql/catalog/default_format_scope.h"
 #include "sql/catalog/object_names.h"
+#include "sql/ddl/expression_rewrites.h"
 #include "sql/parser/format.h"
 #include "sql/parser/keywords.h"
 #include "sql/parser/parser.h"
@@ -26,22 +27,6 @@ constexpr std::string_view kCheckClause = "check constraints";
 constexpr std::string_view kIndexClause = "index expressions";
 constexpr std::string_view kGenerationClause = "column generation expressions";
 constexpr std::string_view kDefaultClause = "DEFAULT expressions";
-
-ast::TypeName make_type_name(const Catalog& catalog, TypeId type) {
-  const bool is_array = is_array_type(type) && !is_vector_type(type);
-  const TypeInfo& info = get_type_info(is_array ? get_element_type(type) : type);
-  const TypeSchema* schema = catalog.find_type_schema(info.id);
-  if (schema == nullptr) return {.name = std::string(info.name), .is_array = is_array};
-  return {.schema = get_stored_qualifier(catalog.get_namespace_of(schema->id)),
-          .name = schema->name,
-          .is_array = is_array};
-}
-
-void wrap_in_cast(const Catalog& catalog, TypeId type, ast::Expression& expression) {
-  ast::Expression cast{.node = ast::Cast{make_type_name(catalog, type)}};
-  cast.operands.push_back(std::move(expression));
-  expression = std::move(cast);
-}
 
 bool is_redundant_boolean_cast(const ast::Expression& expression) {
   const auto* cast = std::get_if<ast::Cast>(&expression.node);
@@ -107,12 +92,48 @@ Result<void> freeze_names(StatementContext& context, ast::Expression& expression
   return freeze_literals(context, expression, trace);
 }
 
+// Makes the positions unique. In the text, a subscript has the same position as its array.
+void renumber_nodes(ast::Expression& root) {
+  int node_count = 0;
+  visit_expressions(root, [&](ast::Expression& node) { node.position = ++node_count; });
+}
+
+// Returns whether expression is a string literal that trace has in several types, or a row with
+// one.
+bool has_ambiguous_literal(const ast::Expression& expression, const BindingTrace& trace) {
+  if (expression.is(ast::Construct::kRow)) {
+    return std::ranges::any_of(expression.operands, [&](const ast::Expression& field) {
+      return has_ambiguous_literal(field, trace);
+    });
+  }
+  const auto casts = trace.implicit_casts.find(expression.position);
+  return std::holds_alternative<ast::Literal>(expression.node) &&
+         casts != trace.implicit_casts.end() &&
+         std::ranges::count(casts->second, TypeId::kUnknown, &std::pair<TypeId, TypeId>::first) > 1;
+}
+
+// Gives each comparison of BETWEEN and IN its own copy of such a literal, which can be stored with
+// only one type. Returns whether expression has changed, so that trace no longer applies.
+Result<bool> separate_ambiguous_literals(StatementContext& context, const BindingTrace& trace,
+                                         ast::Expression& expression) {
+  const auto tests_ambiguous_literal = [&](const ast::Expression& construct) {
+    return has_ambiguous_literal(construct.operands.front(), trace);
+  };
+  if (!TRY(expand_comparisons(context, nullptr, tests_ambiguous_literal, expression))) return false;
+  renumber_nodes(expression);
+  return true;
+}
+
 // Fails unless expression is valid in clause; see RowExpression::create.
 Result<std::string> format_stored_expression(ast::Expression expression, StatementContext& context,
                                              const TableSchema* table, Type type,
                                              std::string_view clause) {
   BindingTrace trace;
   TRY(bind_row_expression(expression, context, table, type, clause, &trace));
+  if (TRY(separate_ambiguous_literals(context, trace, expression))) {
+    trace = {};
+    TRY(bind_row_expression(expression, context, table, type, clause, &trace));
+  }
   // Replacing the routine would invalidate the stored values.
   if (!trace.routine_positions.empty() && (clause == kIndexClause || clause == kGenerationClause)) {
     return make_error(ErrorCode::kFeatureNotSupported,
@@ -226,11 +247,11 @@ bool converts_operand(const ast::Expression& expression, std::size_t operand_ind
 bool collect_operand_conversions(const ast::Expression& expression, std::string_view column_name,
                                  const BindingTrace& trace, std::map<int, TypeId>& types) {
   const auto* reference = std::get_if<ast::ColumnReference>(&expression.node);
-  bool reads_column = reference != nullptr && reference->column == column_name;
+  bool is_read = reference != nullptr && reference->column == column_name;
   for (std::size_t index = 0; index < expression.operands.size(); ++index) {
     const ast::Expression& operand = expression.operands[index];
     if (!collect_operand_conversions(operand, column_name, trace, types)) continue;
-    reads_column = true;
+    is_read = true;
     const auto casts = trace.implicit_casts.find(operand.position);
     if (casts == trace.implicit_casts.end() || !converts_operand(expression, index, trace))
       continue;
@@ -239,7 +260,7 @@ bool collect_operand_conversions(const ast::Expression& expression, std::string_
         types[operand.position] = target;
     }
   }
-  return reads_column;
+  return is_read;
 }
 
 // Casts each operand whose position is in types, unless it already has a cast.
@@ -254,78 +275,6 @@ void add_operand_casts(const Catalog& catalog, const std::map<int, TypeId>& type
   }
 }
 
-// Returns whether expression reads the column column_name, or any column if that is empty.
-bool reads_column(ast::Expression& expression, std::string_view column_name = {}) {
-  bool is_read = false;
-  visit_expressions(expression, [&](const ast::Expression& node) {
-    const auto* reference = std::get_if<ast::ColumnReference>(&node.node);
-    is_read |= reference != nullptr && (column_name.empty() || reference->column == column_name);
-  });
-  return is_read;
-}
-
-ast::Expression make_comparison(std::string name, const ast::Expression& left,
-                                const ast::Expression& right) {
-  return {.node = ast::OperatorCall{std::move(name)}, .operands = {left, right}};
-}
-
-ast::Expression expand_between(const ast::Expression& between) {
-  const std::vector<ast::Expression>& operands = between.operands;
-  const auto make_range_test = [&](std::size_t lower_index, std::size_t upper_index) {
-    return ast::Expression{.node = ast::Construct::kAnd,
-                           .operands = {make_comparison(">=", operands[0], operands[lower_index]),
-                                        make_comparison("<=", operands[0], operands[upper_index])}};
-  };
-  if (between.is(ast::Construct::kBetween)) return make_range_test(1, 2);
-  return {.node = ast::Construct::kOr, .operands = {make_range_test(1, 2), make_range_test(2, 1)}};
-}
-
-// Like the binder, compares the subject with one array of the elements that read no column, if
-// they and the subject have a common type.
-Result<ast::Expression> expand_in_list(StatementContext& context, const TableSchema& table,
-                                       ast::Expression list) {
-  const auto bind_type = [&](const ast::Expression& operand) -> Result<Type> {
-    return TRY(bind_row_expression(operand, context, &table, {}, kCheckClause)).type;
-  };
-  const ast::Expression& subject = list.operands.front();
-  std::vector<ast::Expression> constants;
-  std::vector<ast::Expression> terms;
-  for (ast::Expression& element : std::span(list.operands).subspan(1)) {
-    if (subject.is(ast::Construct::kRow) || reads_column(element)) {
-      terms.push_back(make_comparison("=", subject, element));
-    } else {
-      constants.push_back(element);
-    }
-  }
-  std::vector<Type> types;
-  std::optional<TypeId> common_type;
-  if (constants.size() > 1) {
-    types.push_back(TRY(bind_type(subject)));
-    for (const ast::Expression& constant : constants) {
-      const auto* literal = std::get_if<ast::Literal>(&constant.node);
-      const bool is_null = literal != nullptr && literal->kind == ast::Literal::Kind::kNull;
-      types.push_back(is_null ? Type{TypeId::kUnknown} : TRY(bind_type(constant)));
-    }
-    const Result<Type> type = select_common_type(types, "IN");
-    if (type && type->id != TypeId::kRecord && find_array_type(type->id)) common_type = type->id;
-  }
-  if (common_type) {
-    for (std::size_t index = 0; index < constants.size(); ++index) {
-      if (types[index + 1].id != *common_type)
-        wrap_in_cast(*context.catalog, *common_type, constants[index]);
-    }
-    const ast::Expression array{.node = ast::Construct::kArray, .operands = std::move(constants)};
-    terms.insert(terms.begin(), {.node = ast::ArrayComparison{.operator_name = "="},
-                                 .operands = {subject, array}});
-  } else {
-    for (const ast::Expression& constant : constants) {
-      terms.push_back(make_comparison("=", subject, constant));
-    }
-  }
-  if (terms.size() == 1) return std::move(terms.front());
-  return ast::Expression{.node = ast::Construct::kOr, .operands = std::move(terms)};
-}
-
 // Returns whether expression implicitly converts an operand to or from char(n).
 Result<bool> has_padded_operand(StatementContext& context, const TableSchema& table,
                                 const ast::Expression& expression) {
@@ -336,23 +285,6 @@ Result<bool> has_padded_operand(StatementContext& context, const TableSchema& ta
       return (cast.first == TypeId::kBpchar) != (cast.second == TypeId::kBpchar);
     });
   });
-}
-
-// Replaces each BETWEEN and IN that reads the column column_name by its comparisons, as PostgreSQL
-// stores it. Each operand is then used in one type. Returns whether expression has changed.
-Result<bool> expand_comparisons(StatementContext& context, const TableSchema& table,
-                                std::string_view column_name, ast::Expression& expression) {
-  using enum ast::Construct;
-  bool is_changed = false;
-  for (ast::Expression& operand : expression.operands) {
-    is_changed |= TRY(expand_comparisons(context, table, column_name, operand));
-  }
-  const bool is_between = expression.is(kBetween) || expression.is(kBetweenSymmetric);
-  if (!(is_between || expression.is(kIn)) || !reads_column(expression, column_name))
-    return is_changed;
-  expression =
-      is_between ? expand_between(expression) : TRY(expand_in_list(context, table, expression));
-  return true;
 }
 
 constexpr std::array kNameTypes = {TypeId::kRegclass, TypeId::kRegtype, TypeId::kRegnamespace};
@@ -630,14 +562,14 @@ Result<std::string> freeze_column_casts(StatementContext& context, const TableSc
   if (new_type == old_type) return std::string(sql);
   ast::Expression root = TRY(parse_expression(sql));
   const StoredSqlScope scope(context);
-  const bool is_expanded =
-      (!have_same_key_encoding(old_type, new_type) ||
-       TRY(has_padded_operand(context, table, root))) &&
-      TRY(expand_comparisons(context, table, table.columns[column_index].name, root));
+  const auto reads_changed_column = [&](const ast::Expression& expression) {
+    return reads_column(expression, table.columns[column_index].name);
+  };
+  const bool is_expanded = (!have_same_key_encoding(old_type, new_type) ||
+                            TRY(has_padded_operand(context, table, root))) &&
+                           TRY(expand_comparisons(context, &table, reads_changed_column, root));
   const bool changes_padding = old_type == TypeId::kBpchar || new_type == TypeId::kBpchar;
-  // In the text, a subscript has the same position as its array.
-  int node_count = 0;
-  visit_expressions(root, [&](ast::Expression& node) { node.position = ++node_count; });
+  renumber_nodes(root);
   BindingTrace trace;
   std::map<int, TypeId> types;
   collect_used_types(TRY(bind_row_expression(root, context, &table, {}, kCheckClause, &trace)),
@@ -695,6 +627,10 @@ Result<std::string> format_trigger_condition(StatementContext& context, const Ta
                                              ast::Expression condition) {
   BindingTrace trace;
   TRY(bind_trigger_condition(condition, context, table, &trace));
+  if (TRY(separate_ambiguous_literals(context, trace, condition))) {
+    trace = {};
+    TRY(bind_trigger_condition(condition, context, table, &trace));
+  }
   TRY(freeze_names(context, condition, trace));
   return format_qualified_expression(condition);
 }

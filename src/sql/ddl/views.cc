@@ -86,6 +86,25 @@ std::string freeze_names(std::string_view sql, BindingTrace trace) {
   return qualify_names(sql, trace.namespace_names);
 }
 
+// BETWEEN and IN can read one literal in several types. Only date and time types can share the text
+// that replaces it.
+Result<void> check_literal_types(const BindingTrace& trace) {
+  for (const auto& [position, literal] : trace.literals) {
+    const auto casts = trace.implicit_casts.find(position);
+    if (casts == trace.implicit_casts.end()) continue;
+    std::set<TypeCategory> categories;
+    for (const auto& [source, target] : casts->second) {
+      if (source == TypeId::kUnknown) categories.insert(get_type_info(target).category);
+    }
+    if (!literal.absolute_text || categories.size() < 2) continue;
+    return make_error(ErrorCode::kFeatureNotSupported,
+                      "comparing a literal of type {} with an unrelated type too is not supported "
+                      "in a view; write separate comparisons",
+                      format_type(literal.type));
+  }
+  return {};
+}
+
 // Makes literals such as 'today' mean the same to every later session.
 Result<std::string> freeze_literals(std::string_view sql, const BindingTrace& trace) {
   std::map<int, std::string> replacements;
@@ -191,6 +210,7 @@ Result<void> create_view(CatalogEditor& editor, const ast::CreateView& statement
   view.sql = freeze_names(statement.query_sql,
                           TRY(trace_query(editor.get_context(), statement.query_sql, &limits)));
   const BindingTrace trace = TRY(trace_query(editor.get_context(), view.sql, &limits));
+  TRY(check_literal_types(trace));
   view.sql = TRY(freeze_literals(view.sql, trace));
   {
     const StoredSqlScope scope(editor.get_context());

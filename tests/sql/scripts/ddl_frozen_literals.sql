@@ -40,3 +40,12 @@ TABLE usual_waits;
 
 -- errors
 INSERT INTO waits VALUES ('{6:00}');
+
+-- BETWEEN and IN can read one literal in several types.
+CREATE TABLE periods (starts_at timestamp, ends_on date, zoned timestamptz, label text, code char(4),
+  CHECK ('2026-03-01 12:00' BETWEEN starts_at AND ends_on),
+  CHECK (('a ', 1) IN ((code, 1), (label, 1))));
+CREATE FUNCTION skip_period() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+CREATE TRIGGER skip_noon BEFORE INSERT ON periods FOR EACH ROW WHEN ('2026-03-01 10:00' IN (NEW.starts_at, NEW.ends_on)) EXECUTE FUNCTION skip_period();
+INSERT INTO periods VALUES ('2026-03-01 09:00', '2026-03-31', '2026-03-01 03:00Z', 'b', 'a'), ('2026-03-01 10:00', '2026-03-31', NULL, 'c', 'a');
+SELECT label FROM periods;
