@@ -1,7 +1,7 @@
 #include <algorithm>
+#include <cmath>
 
 #include "sql/executor/operator.h"
-#include "sql/table/constraint_violation.h"
 
 namespace quorate::executor {
 namespace {
@@ -42,10 +42,10 @@ class ChoiceOperator final : public Operator {
     const std::size_t first_index = std::exchange(input_index_, 0);
     for (std::size_t offset = 0; offset < get_input_count(); ++offset) {
       const std::size_t index = (first_index + offset) % get_input_count();
-      Result<ScanEstimate> result = get_input(index).estimate_first_scan();
+      const ScanEstimate estimate = TRY(get_input(index).estimate_first_scan());
       // Another input evaluates the failing search key only if a row needs it.
-      if (!result && is_row_error(result.error())) continue;
-      const ScanEstimate estimate = estimates_[index].emplace(TRY(std::move(result)));
+      if (std::isinf(estimate.row_count)) continue;
+      estimates_[index] = estimate;
       if (best && best->get_cost() <= estimate.get_cost()) continue;
       // A few rows of a small table can join most rows of a large one.
       if (best && choice_.has_different_first_tables &&

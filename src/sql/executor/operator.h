@@ -19,6 +19,7 @@ struct OperatorParts {
 };
 
 struct ScanEstimate {
+  // Infinite if evaluate_early gives no value for a search key.
   double row_count = 0;
   // 1 is the cost of a row that is read in index order.
   double row_cost = 1;

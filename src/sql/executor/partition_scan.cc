@@ -2,9 +2,8 @@
 
 #include <algorithm>
 
-#include "sql/evaluator/evaluator.h"
+#include "sql/executor/early_evaluation.h"
 #include "sql/plan/partition_tree.h"
-#include "sql/table/constraint_violation.h"
 #include "sql/table/index_encoder.h"
 #include "sql/table/index_key.h"
 
@@ -125,10 +124,8 @@ class PartitionScanOperator final : public Operator {
   Result<void> select_leaves() {
     absl::InlinedVector<plan::PartitionTree::Restriction, 4> restrictions;
     for (const plan::PartitionCondition& condition : scan_.partition_conditions) {
-      Result<Value> value = evaluate_expression(get_frame(), condition.key.value);
-      // The filter reports this error if a row needs the value.
-      if (!value && is_row_error(value.error())) continue;
-      restrictions.push_back({&condition, TRY(std::move(value))});
+      if (std::optional<Value> value = TRY(evaluate_early(get_frame(), condition.key.value)))
+        restrictions.push_back({&condition, std::move(*value)});
     }
     selected_.clear();
     tree_.select_leaves(restrictions, selected_);

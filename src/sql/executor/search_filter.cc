@@ -1,6 +1,7 @@
 #include "sql/executor/search_filter.h"
 
 #include "sql/evaluator/evaluator.h"
+#include "sql/executor/early_evaluation.h"
 #include "sql/table/row_decoder.h"
 #include "sql/table/row_format.h"
 
@@ -36,8 +37,7 @@ std::optional<Expression> bind_values(ExpressionFrame& frame, const plan::TableS
   }
   // An error is left to the scan, which may never need the value.
   if (expression.get_if<plan::CachedValue>() != nullptr &&
-      (has_subquery(expression) || is_volatile(expression) ||
-       !evaluate_expression(frame, expression))) {
+      (!has_stateless_evaluation(expression) || !evaluate_expression(frame, expression))) {
     return std::nullopt;
   }
   if (const Value* const value = find_stored_value(frame, expression)) {

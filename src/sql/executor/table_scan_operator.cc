@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "sql/evaluator/evaluator.h"
+#include "sql/executor/early_evaluation.h"
 #include "sql/executor/lookup_cache.h"
 #include "sql/executor/operator.h"
 #include "sql/executor/partition_scan.h"
@@ -156,7 +157,10 @@ class TableScanOperator final : public Operator {
   }
 
   Result<void> open() override {
-    TRY(evaluate_range());
+    TRY(evaluate_range([&](const Expression& key, Value& value) -> Result<bool> {
+      TRY(evaluate_into(get_frame(), key, value));
+      return true;
+    }));
     remaining_row_count_ = std::numeric_limits<std::size_t>::max();
     open_reader();
     return {};
@@ -200,7 +204,13 @@ class TableScanOperator final : public Operator {
 
   Result<ScanEstimate> estimate_first_scan() override {
     constexpr int kMaxSampledSearchCount = 16;
-    TRY(evaluate_range());
+    const auto evaluate_key = [&](const Expression& key, Value& value) -> Result<bool> {
+      std::optional<Value> result = TRY(evaluate_early(get_frame(), key));
+      if (result) value = std::move(*result);
+      return result.has_value();
+    };
+    if (!TRY(evaluate_range(evaluate_key)))
+      return ScanEstimate{.row_count = std::numeric_limits<double>::infinity()};
     ScanEstimate estimate{.row_cost = row_cost_};
     int sample_count = 0;
     do {
@@ -242,13 +252,15 @@ class TableScanOperator final : public Operator {
     return true;
   }
 
-  Result<void> evaluate_range() {
+  // evaluate_key stores the value of a search key. It and this function return false if there is
+  // none.
+  Result<bool> evaluate_range(const auto& evaluate_key) {
     for (std::size_t position = 0; position < prefix_.size(); ++position) {
-      TRY(evaluate_into(get_frame(), scan_.prefix[position].value, prefix_[position]));
+      if (!TRY(evaluate_key(scan_.prefix[position].value, prefix_[position]))) return false;
     }
     range_.prefix = prefix_;
-    TRY(evaluate_bound(scan_.lower, range_.lower));
-    TRY(evaluate_bound(scan_.upper, range_.upper));
+    if (!TRY(evaluate_bound(evaluate_key, scan_.lower, range_.lower))) return false;
+    if (!TRY(evaluate_bound(evaluate_key, scan_.upper, range_.upper))) return false;
     double combination_count = 1;
     for (SearchList& list : lists_) {
       list.load_array(prefix_);
@@ -257,14 +269,18 @@ class TableScanOperator final : public Operator {
     reads_snapshot_ = get_frame().context->statement->snapshot != nullptr;
     skips_prefixes_ =
         !reads_snapshot_ && lists_.size() > 1 && combination_count > kMaxEnumeratedCombinationCount;
-    return {};
+    return true;
   }
 
-  Result<void> evaluate_bound(const std::optional<plan::SearchBound>& bound,
-                              std::optional<IndexBound>& result) const {
-    if (!bound) return {};
+  static Result<bool> evaluate_bound(const auto& evaluate_key,
+                                     const std::optional<plan::SearchBound>& bound,
+                                     std::optional<IndexBound>& result) {
+    if (!bound) return true;
     result.emplace().is_inclusive = bound->is_inclusive;
-    return evaluate_row(get_frame(), bound->values, result->values);
+    for (const Expression& key : bound->values) {
+      if (!TRY(evaluate_key(key, result->values.emplace_back()))) return false;
+    }
+    return true;
   }
 
   [[nodiscard]] ReadMode get_read_mode() const {
