@@ -94,7 +94,7 @@ void plan_memoized_input(plan::Join& join, const Node& left, Node& right) {
 }
 
 // Joins a planned left input to right by any join but a full one.
-PlannedNode add_join(const Plan& plan, plan::Join join, PlannedNode left, const SlotSet& left_slots,
+PlannedNode add_join(Plan& plan, plan::Join join, PlannedNode left, const SlotSet& left_slots,
                      JoinInput right) {
   plan_memoized_input(join, left.node, right.node);
   std::vector<Expression> pushed = take_conjuncts_not_reading({}, join.conjuncts);
@@ -139,7 +139,7 @@ bool rejects_nulls(const Expression& conjunct, const SlotSet& slots) {
 // Plans a set of inputs that are connected by inner joins, as a left-deep tree.
 class InnerJoinPlanner {
  public:
-  InnerJoinPlanner(const Plan& plan, const OrderRequest& order) : plan_(plan), order_(order) {}
+  InnerJoinPlanner(Plan& plan, const OrderRequest& order) : plan_(plan), order_(order) {}
 
   PlannedNode plan_tree(Node root, std::vector<Expression> conjuncts) {
     add_tree(std::move(root));
@@ -361,7 +361,7 @@ class InnerJoinPlanner {
     return result;
   }
 
-  const Plan& plan_;
+  Plan& plan_;
   const OrderRequest& order_;
   std::vector<JoinInput> inputs_;
   SlotSet all_slots_;
@@ -370,7 +370,7 @@ class InnerJoinPlanner {
   std::vector<SlotSet> conjunct_slots_;
 };
 
-PlannedNode plan_full_join(const Plan& plan, Node node) {
+PlannedNode plan_full_join(Plan& plan, Node node) {
   extract_keys(*node.get_if<plan::Join>(), get_written_slots(node.inputs[0]),
                get_written_slots(node.inputs[1]));
   for (Node& input : node.inputs) {
@@ -381,7 +381,7 @@ PlannedNode plan_full_join(const Plan& plan, Node node) {
 
 }  // namespace
 
-PlannedNode plan_join(const Plan& plan, Node node, std::vector<Expression> conjuncts,
+PlannedNode plan_join(Plan& plan, Node node, std::vector<Expression> conjuncts,
                       const OrderRequest& order) {
   plan::Join& join = *node.get_if<plan::Join>();
   const auto requires_row_of = [&](const Node& input) {

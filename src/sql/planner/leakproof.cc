@@ -64,6 +64,26 @@ Expression make_guard(Expression value) {
   return make_negation(test_null(test_null(std::move(value))));
 }
 
+// An uncorrelated subquery does not count, because it runs at most once.
+bool may_call_routine(const Expression& expression) {
+  if (const auto* call = expression.get_if<plan::SystemCall>())
+    return call->function->routine.has_value();
+  const auto* subquery = expression.get_if<plan::SubqueryReference>();
+  return subquery != nullptr && !subquery->outer_slots.empty();
+}
+
+// Appends the largest parts of expression that may call a routine and read none of view_slots.
+void append_routine_operands(Expression& expression, const plan::SlotSet& view_slots,
+                             std::vector<Expression*>& operands) {
+  if (!reads_slots(expression, view_slots)) {
+    if (contains_expression(expression, may_call_routine)) operands.push_back(&expression);
+    return;
+  }
+  for (Expression& operand : expression.operands) {
+    append_routine_operands(operand, view_slots, operands);
+  }
+}
+
 }  // namespace
 
 bool can_fail(const Expression& expression) {
@@ -78,6 +98,22 @@ bool is_leakproof(const Expression& condition, const plan::SlotSet& view_slots) 
          std::ranges::all_of(condition.operands, [&](const Expression& operand) {
            return !reads_slots(operand, view_slots) || is_leakproof(operand, view_slots);
          });
+}
+
+bool try_cache_routine_calls(Expression& condition, const plan::SlotSet& view_slots,
+                             std::uint32_t& cached_value_count) {
+  std::vector<Expression*> operands;
+  append_routine_operands(condition, view_slots, operands);
+  const auto is_invariant = [](const Expression* operand) {
+    return get_read_slots(*operand).empty() && !is_volatile(*operand);
+  };
+  if (!std::ranges::all_of(operands, is_invariant)) return false;
+  for (Expression* operand : operands) {
+    const Type type = operand->type;
+    *operand = plan::make_expression(plan::CachedValue{.index = cached_value_count++}, type,
+                                     std::move(*operand));
+  }
+  return true;
 }
 
 void append_guards(const Expression& condition, const plan::SlotSet& view_slots,

@@ -15,6 +15,13 @@ namespace quorate::planner {
 // Returns whether condition reads view_slots, and cannot fail once its guards have succeeded.
 [[nodiscard]] bool is_leakproof(const plan::Expression& condition, const plan::SlotSet& view_slots);
 
+// A routine can report each of its calls, so it must not run for the rows of a view. Makes a
+// leakproof condition reuse the values that its guards compute with routines. Returns false, and
+// changes nothing, if such a value depends on a slot and so cannot be cached.
+[[nodiscard]] bool try_cache_routine_calls(plan::Expression& condition,
+                                           const plan::SlotSet& view_slots,
+                                           std::uint32_t& cached_value_count);
+
 // Appends conditions that are always true, but evaluate each part of a leakproof condition that can
 // fail. Without them, `secret > 'm' AND id = 1 / 0` would fail only if some row has such a secret.
 void append_guards(const plan::Expression& condition, const plan::SlotSet& view_slots,

@@ -178,7 +178,7 @@ void share_subqueries(Expression& expression) {
 // Optimizes one node. Each method moves some of conjuncts_ into the node's inputs.
 class NodeOptimizer {
  public:
-  NodeOptimizer(const Plan& plan, Node& node, std::vector<Expression>& conjuncts,
+  NodeOptimizer(Plan& plan, Node& node, std::vector<Expression>& conjuncts,
                 const OrderRequest& order)
       : plan_(plan), node_(node), conjuncts_(conjuncts), order_(order) {}
 
@@ -352,8 +352,14 @@ class NodeOptimizer {
   // Leaves their guards in their place.
   std::vector<Expression> take_leakproof_conjuncts() {
     const SlotSet view_slots = get_written_slots(node_);
-    std::vector<Expression> taken = take_elements(
-        conjuncts_, [&](const Expression& conjunct) { return is_leakproof(conjunct, view_slots); });
+    const bool calls_routine = plan_.calls_stable_routine || plan_.calls_volatile_routine;
+    std::vector<Expression> taken;
+    for (Expression& conjunct : take_conjuncts()) {
+      const bool is_taken = is_leakproof(conjunct, view_slots) &&
+                            (!calls_routine || try_cache_routine_calls(conjunct, view_slots,
+                                                                       plan_.cached_value_count));
+      (is_taken ? taken : conjuncts_).push_back(std::move(conjunct));
+    }
     for (const Expression& conjunct : taken) {
       append_guards(conjunct, view_slots, conjuncts_);
     }
@@ -448,7 +454,7 @@ class NodeOptimizer {
     return true;
   }
 
-  const Plan& plan_;
+  Plan& plan_;
   Node& node_;
   std::vector<Expression>& conjuncts_;
   const OrderRequest& order_;
@@ -456,7 +462,7 @@ class NodeOptimizer {
 
 }  // namespace
 
-PlannedNode optimize_tree(const Plan& plan, Node node, std::vector<Expression> conjuncts,
+PlannedNode optimize_tree(Plan& plan, Node node, std::vector<Expression> conjuncts,
                           const OrderRequest& order) {
   PlannedNode result =
       std::visit(NodeOptimizer(plan, node, conjuncts, order), node.get_operation());

@@ -17,7 +17,7 @@ struct PlannedNode {
 // Returns a tree with the rows of node that satisfy conjuncts, which must not be volatile. Moves
 // conditions towards the scans, chooses indexes and joins, and removes sorts that an index makes
 // unnecessary. Does not enter subqueries, other than those that it turns into joins.
-PlannedNode optimize_tree(const Plan& plan, Node node, std::vector<Expression> conjuncts = {},
+PlannedNode optimize_tree(Plan& plan, Node node, std::vector<Expression> conjuncts = {},
                           const OrderRequest& order = {});
 
 PlannedNode add_planned_filter(PlannedNode input, std::vector<Expression> conjuncts);

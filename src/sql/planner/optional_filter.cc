@@ -30,7 +30,7 @@ Expression make_disjunction(std::vector<Expression> operands) {
 }
 
 // Returns the plan for the case that guard holds, which gives the requested order.
-Node plan_case(const Plan& plan, const Node& scan, std::vector<Expression> conjuncts,
+Node plan_case(Plan& plan, const Node& scan, std::vector<Expression> conjuncts,
                const OrderRequest& order, Expression guard) {
   PlannedNode result = optimize_tree(plan, scan, std::move(conjuncts), order);
   if (!order.keys.empty() && !result.is_ordered) {
@@ -45,8 +45,8 @@ struct ScanCase {
 };
 
 // Requires that guard is never NULL.
-PlannedNode plan_cases(const Plan& plan, const Expression& guard, ScanCase if_true,
-                       ScanCase if_false, const OrderRequest& order) {
+PlannedNode plan_cases(Plan& plan, const Expression& guard, ScanCase if_true, ScanCase if_false,
+                       const OrderRequest& order) {
   const auto estimate_rows = [](const ScanCase& scan_case) {
     return estimate_tree(scan_case.scan, list_conjuncts(scan_case.conjuncts), {}).row_count;
   };
@@ -99,7 +99,7 @@ std::optional<Expression> derive_guard(Expression test, const std::vector<Expres
 
 }  // namespace
 
-std::optional<PlannedNode> plan_optional_filter(const Plan& plan, const Node& scan,
+std::optional<PlannedNode> plan_optional_filter(Plan& plan, const Node& scan,
                                                 const std::vector<Expression>& conjuncts,
                                                 const OrderRequest& order) {
   if (std::ranges::count_if(conjuncts, is_optional_filter) > kMaxOptionalFilterCount) {
@@ -124,7 +124,7 @@ std::optional<PlannedNode> plan_optional_filter(const Plan& plan, const Node& sc
   return std::nullopt;
 }
 
-std::optional<PlannedNode> plan_guarded_partial_index(const Plan& plan, const Node& scan,
+std::optional<PlannedNode> plan_guarded_partial_index(Plan& plan, const Node& scan,
                                                       const std::vector<Expression>& conjuncts,
                                                       const OrderRequest& order) {
   const plan::TableScan& table_scan = *scan.get_if<plan::TableScan>();

@@ -217,7 +217,7 @@ bool has_independent_input(const Plan& plan, const Expression& conjunct) {
          get_outer_slots(join->inner).empty();
 }
 
-Node join_subqueries(const Plan& plan, Node input, std::vector<Expression>& conjuncts,
+Node join_subqueries(Plan& plan, Node input, std::vector<Expression>& conjuncts,
                      const OrderRequest& order) {
   // A test of the left rows comes first, so that the lateral item has no side effect for the
   // others.

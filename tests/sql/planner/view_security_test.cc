@@ -88,6 +88,38 @@ TEST_F(ViewSecurityTest, WhetherAQueryFailsDoesNotDependOnOmittedRows) {
   }
 }
 
+TEST_F(ViewSecurityTest, CallsOfARoutineDoNotDependOnOmittedRows) {
+  database_.query_column(R"(
+      CREATE FUNCTION count_call(int) RETURNS int STABLE LANGUAGE plpgsql AS $$ BEGIN
+        PERFORM set_config('test.calls', current_setting('test.calls') || '+', false);
+        RETURN 0;
+      END $$)");
+  for (const std::string definition : kViewDefinitions) {
+    database_.query_column("CREATE OR REPLACE VIEW own " + definition);
+    for (const char* query : {
+             "SELECT FROM own WHERE body = '{}' AND id <> count_call(0)",
+             "SELECT FROM own WHERE body = '{}' AND id NOT IN (7, 1 + count_call(0))",
+             "SELECT FROM share, own WHERE body = '{}' AND id <> count_call(token)",
+             "SELECT (SELECT count(*) FROM own WHERE body = '{}' AND id <> count_call(token)) FROM "
+             "share",
+             "SELECT (SELECT count(*) FROM own WHERE body = '{}' AND id <> (SELECT "
+             "count_call(token))) FROM share",
+         }) {
+      const auto list_calls = [&](const char* body) {
+        database_.query_column("SET test.calls = ''");
+        const PostgresResult result = database_.execute(fmt::format(fmt::runtime(query), body));
+        EXPECT_EQ(result.error_message, "");
+        return database_.query_column("SHOW test.calls");
+      };
+      EXPECT_EQ(list_calls("secret"), list_calls("absent")) << definition << "\n" << query;
+    }
+  }
+  database_.query_column(
+      "CREATE OR REPLACE VIEW own AS SELECT id, body FROM note WHERE owner = user");
+  EXPECT_THAT(explain_query("SELECT FROM own WHERE id = count_call(0)"),
+              HasSubstr("note_pkey: id ="));
+}
+
 TEST_F(ViewSecurityTest, LeakproofConditionsStillUseIndexes) {
   database_.query_column(R"(
       CREATE VIEW own AS SELECT id, body FROM note WHERE owner = 'other';
