@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <utility>
 #include <vector>
@@ -23,6 +24,9 @@
 namespace quorate {
 
 class RowWaiter;
+namespace plpgsql {
+class RoutineMemory;
+}  // namespace plpgsql
 
 // Distinct from every other in the volume. Consecutive ones of a session are adjacent in key order.
 using UniqueId = std::array<char, 13>;
@@ -123,6 +127,9 @@ class StatementContext {
   EvaluationContext evaluation;
   std::string user_name;
   ObjectId role_id = kSuperuserId;
+  // Unlike those two, unaffected by SECURITY DEFINER and SET ROLE.
+  std::string session_user_name;
+  ObjectId session_role_id = kSuperuserId;
   // The name of the role kSuperuserId.
   std::string superuser_name;
   std::string database_name;
@@ -149,6 +156,8 @@ class StatementContext {
   // That of the innermost running plan that has one. Each change is recorded in it and in those
   // that enclose it.
   StatementSnapshot* active_snapshot = nullptr;
+  // Owned by the running routines.
+  std::weak_ptr<plpgsql::RoutineMemory> routine_memory;
   bool has_sequence_values = false;
   // See StoredSqlScope.
   bool is_binding_stored_sql = false;

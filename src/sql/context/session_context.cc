@@ -39,11 +39,9 @@ SessionContext::SessionContext(SharedState& shared_state, ResultSink& result_sin
       runner(shared.transaction_manager.create_runner()),
       independent_runner(runner->create_nested_runner()),
       close_connection(options.close_connection),
-      announce_notifications(options.announce_notifications),
-      session_user_name(options.user_name),
-      session_role_id(options.role_id) {
-  user_name = options.user_name;
-  role_id = options.role_id;
+      announce_notifications(options.announce_notifications) {
+  user_name = session_user_name = options.user_name;
+  role_id = session_role_id = options.role_id;
   superuser_name = options.superuser_name;
   database_name = options.database_name;
   rows_per_scan_step = options.rows_per_scan_step.value_or(rows_per_scan_step);

@@ -198,9 +198,6 @@ class SessionContext final : public StatementContext, private RoleSwitch {
   NestedExecutor* nested = nullptr;
   // Null until the session first uses a replication slot. See sql/replication/slot_session.h.
   std::shared_ptr<SlotSession> slot_session;
-  // Unlike user_name, unaffected by SECURITY DEFINER and SET ROLE.
-  const std::string session_user_name;
-  const ObjectId session_role_id;
   // The number of running SECURITY DEFINER routines.
   int definer_depth = 0;
   // See RoleScope.

@@ -2,6 +2,7 @@
 
 #include "sql/ddl/drop.h"
 #include "sql/ddl/role_commands.h"
+#include "sql/plan/privileges.h"
 
 namespace quorate {
 namespace {
@@ -30,8 +31,8 @@ Result<void> drop_namespace(CatalogEditor& editor, ObjectId id, bool cascades) {
 
 Result<void> create_namespace(CatalogEditor& editor, const ast::CreateNamespace& statement) {
   TRY(check_owner(editor, statement.owner_name));
-  std::string name = statement.name.empty() ? statement.owner_name : statement.name;
-  if (name.empty()) name = editor.get_context().user_name;
+  std::string name = statement.name;
+  if (name.empty()) name = resolve_role_name(editor.get_context(), statement.owner_name).name;
   if (name.starts_with("pg_")) {
     return make_error(ErrorCode::kReservedName, R"(schema name "{}" is reserved)", name);
   }

@@ -17,20 +17,22 @@ using Target = ast::ChangePrivileges::Target;
 constexpr std::size_t kMd5PasswordBytes = 35;
 constexpr std::size_t kMaxPasswordBytes = 1024;
 
-// An empty name stands for the current role.
-Result<const RoleSchema*> resolve_role(const CatalogEditor& editor, const std::string& name) {
+bool names_cluster_superuser(const CatalogEditor& editor, const std::string& name) {
   const StatementContext& context = editor.get_context();
-  if (name.empty() ? context.role_id == kSuperuserId : name == context.superuser_name) {
+  return resolve_role_name(context, name).matches_role(kSuperuserId, context.superuser_name);
+}
+
+Result<const RoleSchema*> resolve_role(const CatalogEditor& editor, const std::string& name) {
+  if (names_cluster_superuser(editor, name)) {
     return make_error(ErrorCode::kReservedName, R"(role "{}" is defined by the cluster file)",
-                      context.superuser_name);
+                      editor.get_context().superuser_name);
   }
   const Catalog& catalog = editor.get_catalog();
+  const NamedRole named = resolve_role_name(editor.get_context(), name);
   const RoleSchema* role =
-      name.empty() ? catalog.find_object<RoleSchema>(context.role_id) : catalog.find_role(name);
-  if (role == nullptr || name == kPublicRoleName) {
-    return make_error(ErrorCode::kUndefinedObject, R"(role "{}" does not exist)",
-                      name.empty() ? context.user_name : name);
-  }
+      named.id ? catalog.find_object<RoleSchema>(*named.id) : catalog.find_role(name);
+  if (role == nullptr || name == kPublicRoleName)
+    return make_error(ErrorCode::kUndefinedObject, R"(role "{}" does not exist)", named.name);
   return role;
 }
 
@@ -200,6 +202,8 @@ Result<void> drop_roles(CatalogEditor& editor, const ast::DropRoles& statement) 
     if (id == editor.get_context().role_id) {
       return make_error(ErrorCode::kObjectInUse, "current user cannot be dropped");
     }
+    if (id == editor.get_context().session_role_id)
+      return make_error(ErrorCode::kObjectInUse, "session user cannot be dropped");
     TRY(editor.erase_object(id));
   }
   return {};
@@ -208,9 +212,8 @@ Result<void> drop_roles(CatalogEditor& editor, const ast::DropRoles& statement) 
 Result<void> change_privileges(CatalogEditor& editor, const ast::ChangePrivileges& statement) {
   const std::vector<Grant> changed_grants = TRY(list_grants(editor, statement));
   for (const std::string& name : statement.role_names) {
-    const StatementContext& context = editor.get_context();
     // Grants do not affect the superuser of the cluster file.
-    if ((name.empty() ? context.user_name : name) == context.superuser_name) continue;
+    if (names_cluster_superuser(editor, name)) continue;
     if (name == kPublicRoleName && statement.target >= Target::kFunctions) {
       TRY(set_public_access(editor, changed_grants, statement.is_grant));
       continue;
@@ -250,13 +253,13 @@ Result<void> check_owner_change(CatalogEditor& editor, const ast::ChangeOwner& s
 
 Result<void> check_owner(const CatalogEditor& editor, const std::string& owner) {
   // Only a superuser can execute the statement, so CURRENT_USER is one.
-  if (owner.empty() || owner == editor.get_context().superuser_name ||
+  if (owner.empty() || names_cluster_superuser(editor, owner) ||
       TRY(resolve_role(editor, owner))->is_superuser) {
     return {};
   }
-  Failure failure =
-      make_error(ErrorCode::kFeatureNotSupported,
-                 R"(OWNER TO role "{}", which is not a superuser, is not supported)", owner);
+  Failure failure = make_error(ErrorCode::kFeatureNotSupported,
+                               R"(OWNER TO role "{}", which is not a superuser, is not supported)",
+                               resolve_role_name(editor.get_context(), owner).name);
   failure.value()->hint = "Use GRANT, and pass --no-owner to pg_dump or pg_restore.";
   return failure;
 }

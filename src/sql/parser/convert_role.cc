@@ -79,6 +79,7 @@ Result<ast::DdlStatement> convert_grant(const GrantStmt& statement) {
 
 std::string convert_role_name(const RoleSpec& role) {
   if (role.roletype == ROLESPEC_PUBLIC) return std::string(kPublicRoleName);
+  if (role.roletype == ROLESPEC_SESSION_USER) return std::string(ast::kSessionRoleName);
   return copy_string(role.rolename);
 }
 

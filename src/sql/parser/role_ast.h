@@ -3,12 +3,16 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "sql/parser/ast.h"
 #include "sql/parser/routine_ast.h"
 
 namespace quorate::ast {
+
+// Stands for SESSION_USER in place of the name of a role. No identifier contains a zero byte.
+inline constexpr std::string_view kSessionRoleName{"\0", 1};
 
 // CREATE ROLE or ALTER ROLE. An option that was not given is absent.
 struct DefineRole {
@@ -20,6 +24,8 @@ struct DefineRole {
   std::optional<bool> can_replicate;
   // Empty for PASSWORD NULL.
   std::optional<std::string> password;
+
+  bool operator==(const DefineRole&) const = default;
 };
 
 struct DropRoles {

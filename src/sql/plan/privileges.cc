@@ -49,9 +49,10 @@ Result<void> check_namespace_usage(const StatementContext& context, ObjectId rel
 }
 
 bool changes_only_own_password(const StatementContext& context, const ast::DefineRole& definition) {
-  if (definition.is_new || definition.can_log_in || definition.is_superuser) return false;
-  const RoleSchema* role = context.catalog->find_role(definition.name);
-  return definition.name.empty() || (role != nullptr && role->id == context.role_id);
+  const auto* role = context.catalog->find_object<RoleSchema>(context.role_id);
+  return definition == ast::DefineRole{.name = definition.name, .password = definition.password} &&
+         role != nullptr &&
+         resolve_role_name(context, definition.name).matches_role(role->id, role->name);
 }
 
 }  // namespace
@@ -86,6 +87,12 @@ bool has_privilege(const Catalog& catalog, ObjectId role_id, Grant grant) {
 bool may_use_namespace(const Catalog& catalog, ObjectId role_id, ObjectId namespace_id) {
   return namespace_id < kFirstUserObjectId ||
          has_privilege(catalog, role_id, {namespace_id, Privilege::kUsage});
+}
+
+NamedRole resolve_role_name(const StatementContext& context, const std::string& name) {
+  if (name.empty()) return {context.user_name, context.role_id};
+  if (name == ast::kSessionRoleName) return {context.session_user_name, context.session_role_id};
+  return {.name = name};
 }
 
 Result<void> check_privilege(const StatementContext& context, Grant grant) {

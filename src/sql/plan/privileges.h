@@ -3,7 +3,9 @@
 // The access checks. Superusers own every object and pass every check. Each function judges
 // context.role_id by context.catalog, and fails with kInsufficientPrivilege.
 
+#include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "base/result.h"
@@ -23,6 +25,20 @@ namespace quorate {
 
 [[nodiscard]] bool may_use_namespace(const Catalog& catalog, ObjectId role_id,
                                      ObjectId namespace_id);
+
+// The role that a role command names. It need not exist.
+struct NamedRole {
+  std::string name;
+  // Set for CURRENT_USER and SESSION_USER, because a new role can have the name of a dropped one.
+  std::optional<ObjectId> id;
+
+  [[nodiscard]] bool matches_role(ObjectId role_id, std::string_view role_name) const {
+    return id ? *id == role_id : name == role_name;
+  }
+};
+
+// name can stand for CURRENT_USER or SESSION_USER (see role_ast.h).
+[[nodiscard]] NamedRole resolve_role_name(const StatementContext& context, const std::string& name);
 
 // Also requires USAGE on the namespace of the relation.
 Result<void> check_privilege(const StatementContext& context, Grant grant);

@@ -10,12 +10,15 @@ namespace {
 
 using Scope = OptionOwner::Scope;
 
+// Every writer keeps the stored settings in memory, and a backup writes each as one statement.
+constexpr std::size_t kMaxStoredValueBytes = std::size_t{64} << 10U;
+
 Result<ObjectId> resolve_role_id(const SessionContext& context, const std::string& name) {
+  const NamedRole named = resolve_role_name(context, name);
   for (const RoleSchema& role : list_roles(context)) {
-    if (name.empty() ? role.id == context.role_id : role.name == name) return role.id;
+    if (named.matches_role(role.id, role.name)) return role.id;
   }
-  return make_error(ErrorCode::kUndefinedObject, R"(role "{}" does not exist)",
-                    name.empty() ? context.user_name : name);
+  return make_error(ErrorCode::kUndefinedObject, R"(role "{}" does not exist)", named.name);
 }
 
 Result<OptionOwner> resolve_owner(const ast::SetInitialSetting& statement,
@@ -64,6 +67,11 @@ Result<void> store_setting(CatalogEditor& editor, const SessionContext& context,
   if (assignment.name == kLocaleOptionName && assignment.value &&
       owner == OptionOwner{.scope = Scope::kDatabaseSettings}) {
     return set_locale(editor, *assignment.value);
+  }
+  if (assignment.value && assignment.value->size() > kMaxStoredValueBytes) {
+    return make_error(ErrorCode::kProgramLimitExceeded,
+                      R"(the value of parameter "{}" has {} bytes, but at most {} can be stored)",
+                      assignment.name, assignment.value->size(), kMaxStoredValueBytes);
   }
   const std::string name =
       TRY(context.settings.validate_initial_value(assignment.name, assignment.value));
