@@ -34,9 +34,10 @@ TypeId get_target(const Call& call) {
 }
 
 Result<Value> convert_through_text(const Value& value, const Call& call) {
-  // Only an interval is parsed differently depending on its typmod.
-  const Type target = get_target(call) == kInterval && get_source(call) == kUnknown
-                          ? call.signature.result_type
+  // As in PostgreSQL, the input function gets the typmod only for an interval literal and a domain.
+  const bool is_interval_literal = get_target(call) == kInterval && get_source(call) == kUnknown;
+  const Type target = is_interval_literal || call.signature.result_type.is_domain()
+                          ? call.signature.result_type.get_base_type()
                           : Type{get_target(call)};
   return parse_text(target, format_value(get_source(call), value, call.context), call.context);
 }

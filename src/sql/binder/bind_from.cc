@@ -171,16 +171,33 @@ class FromBinder {
     }
     BoundFrom result = TRY(bind_table_function(function, alias, scope));
     if (!function.columns.empty()) TRY(define_result_columns(state_, function.columns, result));
+    const plan::SlotSet field_slots = list_field_slots(result.root);
     if (has_volatile_expression(result.root) && get_outer_slots(result.root).empty()) {
       result.root = materialize_rows(std::move(result.root), result.tables[0]);
     }
-    return expand_record_columns(std::move(result));
+    return expand_record_columns(std::move(result), field_slots);
+  }
+
+  // Returns the columns of the calls that have several, which are already the fields of a result.
+  static plan::SlotSet list_field_slots(const Node& root) {
+    plan::SlotSet slots;
+    const auto* scan = root.get_if<plan::FunctionScan>();
+    if (scan == nullptr) return slots;
+    for (const plan::SetFunctionCall& call : scan->calls) {
+      const std::size_t column_count = call.function.columns.size();
+      for (Slot offset = 0; column_count > 1 && offset < column_count; ++offset) {
+        slots.insert(call.first_slot + offset);
+      }
+    }
+    return slots;
   }
 
   // A function in FROM that returns a record has one column for each field.
-  Result<BoundFrom> expand_record_columns(BoundFrom function) {
+  Result<BoundFrom> expand_record_columns(BoundFrom function, const plan::SlotSet& field_slots) {
     const ScopeTable& table = function.tables[0];
-    const auto is_record = [](const ScopeColumn& column) { return is_record_type(column.type.id); };
+    const auto is_record = [&](const ScopeColumn& column) {
+      return is_record_type(column.type.id) && !field_slots.contains(column.slot);
+    };
     if (std::ranges::none_of(table.columns, is_record)) return function;
     BoundQuery query{.root = std::move(function.root), .first_slot = function.first_slot};
     for (const ScopeColumn& column : table.columns) {

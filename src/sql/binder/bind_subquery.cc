@@ -133,7 +133,10 @@ Result<Expression> bind_subquery(const Clause& clause, const ast::Subquery& synt
   TRY(check_column_count(subquery, 1));
   Type type = subquery.query.outputs[0].type;
   const bool is_array = syntax.kind == SyntaxKind::kArray;
-  if (is_array) type.id = TRY(find_array_type(type.id));
+  if (is_array) {
+    type.id = TRY(find_array_type(type.id));
+    if (type.is_domain()) type.domain = TRY(find_array_type(type.domain));
+  }
   const plan::Collation collation = derive_column_collation(subquery.query.outputs[0]);
   Expression result = add_subquery(clause, std::move(subquery),
                                    {.kind = is_array ? Kind::kArray : Kind::kScalar}, type);

@@ -5,6 +5,7 @@
 #include "sql/binder/coercion.h"
 #include "sql/catalog/object_names.h"
 #include "sql/parser/parser.h"
+#include "sql/plan/traversal.h"
 #include "types/cast.h"
 
 namespace quorate {
@@ -25,6 +26,44 @@ Result<void> check_parameter_types(std::span<const Type> types) {
                       "could not determine data type of parameter ${}", index + 1);
   }
   return {};
+}
+
+// A reference that was bound before the type of its parameter was inferred is read as text. Fails
+// if the value has another representation, unless only IS NULL reads it.
+Result<void> check_untyped_references(const plan::Expression& expression,
+                                      std::span<const Type> types) {
+  if (expression.is(plan::Construct::kIsNull) && expression.operands[0].is_constant_or_parameter())
+    return {};
+  const auto* parameter = expression.get_if<plan::ParameterReference>();
+  if (parameter != nullptr && !parameter->is_literal && expression.type.id == TypeId::kUnknown) {
+    const Type type = types[parameter->index];
+    if (type.id == TypeId::kText || type.id == TypeId::kVarchar) return {};
+    return binder::locate_error(
+        expression.position, make_error(ErrorCode::kAmbiguousParameter,
+                                        "could not determine data type of parameter ${}: another "
+                                        "use gives it the type {}, but this one needs a cast",
+                                        parameter->index + 1, format_type(type)));
+  }
+  for (const plan::Expression& operand : expression.operands) {
+    TRY(check_untyped_references(operand, types));
+  }
+  return {};
+}
+
+Result<void> check_untyped_references(const Plan& plan) {
+  Result<void> result;
+  const auto check_expression = [&](const plan::Expression& expression) {
+    if (result) result = check_untyped_references(expression, plan.parameter_types);
+  };
+  const auto check_query = [&](const plan::Query& query) {
+    std::ranges::for_each(query.outputs, check_expression);
+    visit_nodes(query.root,
+                [&](const plan::Node& node) { visit_expressions(node, check_expression); });
+  };
+  check_query(plan.query);
+  std::ranges::for_each(plan.subqueries, check_query);
+  std::ranges::for_each(plan.common_tables, check_query, &plan::CommonTable::query);
+  return result;
 }
 
 // value is sent to the client, so no subscript can depend on where its array starts.
@@ -69,6 +108,8 @@ Result<Plan> bind_statement(const ast::Query& query, StatementContext& context,
   plan.query = TRY(finish_query(state, std::move(bound)));
   if (plan.call_outputs && plan.call_outputs->empty()) plan.returns_rows = false;
   TRY(check_parameter_types(plan.parameter_types));
+  if (!std::ranges::equal(plan.parameter_types, parameter_types))
+    TRY(check_untyped_references(plan));
   return plan;
 }
 

@@ -111,7 +111,7 @@ Result<void> trace_literal(StatementState& state, int position, Type type, const
   const std::size_t object_count = state.trace->named_objects.size();
   TRY(trace_named_objects(state, type.id, value));
   if (state.current_view != nullptr || position == 0) return {};
-  BindingTrace::Literal& literal = state.trace->literals[position] = {.type = type};
+  BindingTrace::Literal& literal = state.trace->literals[position] = {.type = type.get_base_type()};
   if (type.id == TypeId::kRegclass) literal.relation_id = value.get_integer();
   if (type.id == TypeId::kRegtype) literal.named_type = static_cast<TypeId>(value.get_integer());
   const bool depends_on_search_path =
@@ -119,7 +119,8 @@ Result<void> trace_literal(StatementState& state, int position, Type type, const
       !std::ranges::equal(state.context.get_search_path(), kStoredSearchPath);
   const bool is_name_array =
       is_array_type(type.id) && state.trace->named_objects.size() > object_count;
-  if (depends_on_session || depends_on_search_path || is_name_array) {
+  // The stored cast is to the base type, which reads the elements of an array without their typmod.
+  if (depends_on_session || depends_on_search_path || is_name_array || type.is_domain()) {
     const StoredSqlScope scope(state.context);
     literal.absolute_text = format_value(type.id, value, state.context.evaluation);
   }
@@ -189,6 +190,26 @@ Result<Value> check_domain(const Call& call) {
   return call.arguments[0];
 }
 
+// PostgreSQL reads an untyped parameter, and the elements in the text of an array, with the input
+// function of the domain. That knows the fields of an interval, and never truncates a string.
+Result<Expression> coerce_to_base_type(StatementState& state, Expression expression, Type domain,
+                                       CastContext cast_context) {
+  const TypeId source = expression.type.id;
+  const auto* parameter = expression.get_if<plan::ParameterReference>();
+  if (source == TypeId::kUnknown && parameter != nullptr && !parameter->is_literal) {
+    cast_context = CastContext::kAssignment;
+    Type& inferred = state.plan.parameter_types[parameter->index];
+    if (inferred.id == TypeId::kUnknown && get_scalar_type(domain.id) == TypeId::kInterval)
+      inferred = domain.get_base_type();
+  } else if (is_array_type(domain.domain) && domain.typmod != kNoTypmod &&
+             (source == TypeId::kUnknown ||
+              get_type_info(source).category == TypeCategory::kString)) {
+    const int position = expression.position;
+    return locate_error(position, apply_cast(state, std::move(expression), domain, cast_context));
+  }
+  return coerce_expression(state, std::move(expression), domain.get_base_type(), cast_context);
+}
+
 // An assignment or explicit cast checks even a value that already has the domain, because an outer
 // join or an empty subquery can have made it NULL.
 Result<Expression> coerce_to_domain(StatementState& state, Expression expression, Type domain,
@@ -200,7 +221,7 @@ Result<Expression> coerce_to_domain(StatementState& state, Expression expression
   const int position = expression.position;
   expression = apply_conversion(
       state, {{{domain.id}, domain}, check_domain, /*is_strict=*/false, Volatility::kStable},
-      TRY(coerce_expression(state, std::move(expression), domain.get_base_type(), cast_context)));
+      TRY(coerce_to_base_type(state, std::move(expression), domain, cast_context)));
   expression.position = position;
   return expression;
 }

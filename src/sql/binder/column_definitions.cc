@@ -7,8 +7,10 @@
 
 #include "sql/binder/bind_record.h"
 #include "sql/binder/bind_routine.h"
+#include "sql/binder/binder.h"
 #include "sql/binder/coercion.h"
 #include "types/json/json_access.h"
+#include "types/wire_format.h"
 
 namespace quorate::binder {
 namespace {
@@ -39,9 +41,15 @@ Result<std::vector<RecordField>> bind_definitions(
     return make_error(ErrorCode::kSyntaxError,
                       "a function that returns record needs a column definition list");
   }
+  if (definitions.size() > kMaxResultColumnCount) {
+    return make_error(ErrorCode::kTooManyColumns,
+                      "a column definition list has {} entries, but the limit is {}",
+                      definitions.size(), kMaxResultColumnCount);
+  }
   std::vector<RecordField> fields;
   for (const auto& [name, type_name] : definitions) {
     state.count_steps(fields.size());
+    TRY(state.check_for_interrupt());
     if (std::ranges::count(fields, name, &RecordField::name) != 0)
       return make_error(ErrorCode::kDuplicateColumn, R"(column "{}" is defined twice)", name);
     fields.push_back({name, TRY(bind_type_name(state, type_name))});
@@ -79,8 +87,8 @@ Result<std::string> format_json_as(JsonView json, TypeId type) {
   return fmt::format("{{{}}}", fmt::join(elements, ","));
 }
 
-// The arguments are an object, a key, and the TypeId for whose input format the text is.
-Result<Value> extract_member_text(const Call& call) {
+// The arguments are an object and a key. The input function of the result type reads the member.
+Result<Value> convert_member(const Call& call) {
   const JsonView object(call.arguments[0].get_string());
   TRY(check_json_kind(object, JsonKind::kObject));
   // The last of several equal keys counts.
@@ -91,8 +99,8 @@ Result<Value> extract_member_text(const Call& call) {
     if (is_match) value = member;
   }
   if (!value || value->get_kind() == JsonKind::kNull) return Value();
-  return Value::from_string(
-      TRY(format_json_as(*value, static_cast<TypeId>(call.arguments[2].get_integer()))));
+  const Type type = call.signature.result_type;
+  return parse_text(type, TRY(format_json_as(*value, type.id)), call.context);
 }
 
 Result<Expression> make_member_conversion(StatementState& state, const ScopeColumn& object,
@@ -100,19 +108,15 @@ Result<Expression> make_member_conversion(StatementState& state, const ScopeColu
   using enum TypeId;
   std::vector<Expression> arguments = {
       object.make_reference(),
-      plan::make_expression(plan::Constant{Value::from_string(field.name)}, {kText}),
-      plan::make_expression(
-          plan::Constant{Value::from_integer(static_cast<std::int64_t>(field.type.id))}, {kInt8})};
-  Expression text =
-      TRY(make_call(state, "json_member",
-                    {{.argument_types = {object.type.id, kText, kInt8}, .result_type = {kText}},
-                     extract_member_text},
-                    std::move(arguments)));
-  // An explicit cast to the typmod would truncate a string.
-  return coerce_assignment(
-      state,
-      TRY(coerce_expression(state, std::move(text), {field.type.id}, CastContext::kExplicit)),
-      field.type, field.name);
+      plan::make_expression(plan::Constant{Value::from_string(field.name)}, {kText})};
+  Expression member = TRY(make_call(
+      state, "json_member",
+      {{.argument_types = {object.type.id, kText}, .result_type = field.type.get_base_type()},
+       convert_member,
+       /*is_strict=*/true,
+       Volatility::kStable},
+      std::move(arguments)));
+  return coerce_assignment(state, std::move(member), field.type, field.name);
 }
 
 Result<std::vector<RecordField>> list_base_fields(const Clause& clause,

@@ -44,6 +44,33 @@ std::span<const Element> get_list(const PersistentMap<Key, std::vector<Element>>
   return list == nullptr ? std::span<const Element>() : *list;
 }
 
+// Release 0.4.0 stored a column made from ARRAY(SELECT domain_value) with the domain of its
+// elements as its own. Returns a copy of object with the array of that domain, or null if it needs
+// none.
+std::shared_ptr<const CatalogObject> repair_array_domains(const Catalog& catalog,
+                                                          const CatalogObject& object) {
+  const auto has_element_domain = [&](const ColumnSchema& column) {
+    const Type type = column.type;
+    if (!type.is_domain() || !is_array_type(type.id) || is_array_type(type.domain)) return false;
+    const auto* domain =
+        std::get_if<TypeSchema>(catalog.find_any_object(get_type_object_id(type.domain)));
+    return domain != nullptr && domain->base_type.id == get_scalar_type(type.id);
+  };
+  if (std::ranges::none_of(get_object_columns(object), has_element_domain)) return nullptr;
+  const auto copy = std::make_shared<CatalogObject>(object);
+  std::visit(
+      [&](auto& schema) {
+        if constexpr (requires { schema.columns; }) {
+          for (ColumnSchema& column : schema.columns) {
+            if (has_element_domain(column))
+              column.type.domain = *find_array_type(column.type.domain);
+          }
+        }
+      },
+      *copy);
+  return copy;
+}
+
 }  // namespace
 
 ObjectId get_object_id(const CatalogObject& object) {
@@ -108,7 +135,9 @@ void Catalog::apply_changes(const ObjectMap& changes) {
     for (const auto& [id, object] : changes) {
       yield_if_slice_expired();
       if (object && std::holds_alternative<ObjectOption>(*object) == is_option) {
-        update_lookup_maps(*object, /*is_insertion=*/true);
+        const std::shared_ptr<const CatalogObject> repaired = repair_array_domains(*this, *object);
+        if (repaired) objects_.put_value(id, repaired);
+        update_lookup_maps(repaired ? *repaired : *object, /*is_insertion=*/true);
       }
     }
   }
