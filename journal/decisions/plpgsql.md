@@ -22,7 +22,8 @@ execution from syntax, restarted an execution with a catchable `40001`, and had 
 The library has no catalog. It takes no variable for a cursor, so it rejects every cursor statement, and it accepts
 `r.field := value` only for a variable that it knows as a record. So the driver declares every name that precedes a dot as a record in an outer
 scope, and the converter replaces such a placeholder by the visible variable. The first version also took words that end a sentence in
-a message for placeholders, so `RAISE 'is null.'` broke `RETURN NULL`.
+a message for placeholders, so `RAISE 'is null.'` broke `RETURN NULL`. Placeholders also resolved names to the wrong variable, and
+[were replaced](../bugs/record-field-resolved-to-another-variable.md) by our own resolution of names with dots.
 
 ## What a statement sees
 

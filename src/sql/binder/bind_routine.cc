@@ -188,22 +188,34 @@ Result<Type> instantiate_type(Type type, Overload overload,
       .signature.result_type;
 }
 
+std::size_t count_nodes(const ast::Expression& expression) {
+  std::size_t node_count = 1;
+  for (const ast::Expression& operand : expression.operands) {
+    node_count += count_nodes(operand);
+  }
+  return node_count;
+}
+
 Result<Expression> bind_default(StatementState& state, const RoutineParameter& parameter) {
   // A default can call its own routine, and each level takes the stack of many expressions.
   constexpr int kLevelCount = 50;
   const StatementState::NestingGuard guard(state, kLevelCount);
   TRY(guard.check_depth());
+  // A long literal is only one node.
+  constexpr std::size_t kBytesPerNode = 64;
+  const ast::Expression syntax = TRY(parse_expression(parameter.default_sql));
+  const std::size_t node_count =
+      count_nodes(syntax) + (parameter.default_sql.size() / kBytesPerNode);
+  TRY(state.count_expanded_nodes(node_count));
+  state.count_steps(node_count);
   const StoredSqlScope stored_sql(state.context);
   // The positions are not in the traced statement.
   BindingTrace* const trace = std::exchange(state.trace, nullptr);
-  Result<Expression> value =
-      parse_expression(parameter.default_sql).and_then([&](const ast::Expression& syntax) {
-        return bind_expression({.state = state,
-                                .scope = Scope(),
-                                .name = "DEFAULT expressions",
-                                .allows_subqueries_and_parameters = false},
-                               syntax);
-      });
+  Result<Expression> value = bind_expression({.state = state,
+                                              .scope = Scope(),
+                                              .name = "DEFAULT expressions",
+                                              .allows_subqueries_and_parameters = false},
+                                             syntax);
   state.trace = trace;
   return value;
 }

@@ -7,10 +7,12 @@
 namespace quorate::binder {
 namespace {
 
-const NamedParameter* find_entry(const NamedParameters& names, std::string_view qualifier,
-                                 std::string_view name) {
+// In first.second, the first name is a label or a variable with fields, whichever is innermost.
+const NamedParameter* find_entry(const NamedParameters& names,
+                                 const ast::ColumnReference& reference) {
   const auto entry = std::ranges::find_if(names.entries, [&](const NamedParameter& candidate) {
-    return candidate.qualifier == qualifier && candidate.name == name;
+    if (candidate.qualifier == reference.table) return candidate.name == reference.column;
+    return candidate.qualifier.empty() && candidate.has_fields && candidate.name == reference.table;
   });
   return entry == names.entries.end() ? nullptr : &*entry;
 }
@@ -29,6 +31,8 @@ Result<Expression> bind_entry(const Clause& clause, const NamedParameter& entry)
         clause.state.context.statement->named_parameters->declared_types.at(index));
   };
   if (entry.kind == NamedParameter::Kind::kValue) return bind_parameter(0);
+  TRY(clause.state.count_expanded_nodes(entry.field_names.size()));
+  clause.state.count_steps(entry.field_names.size());
   std::vector<OutputColumn> fields;
   for (const std::string& name : entry.field_names) {
     Expression value = bind_parameter(fields.size());
@@ -68,10 +72,9 @@ Result<std::optional<Expression>> bind_variable(const Clause& clause,
     return std::nullopt;
   }
   const NamedParameters& names = *frame.named_parameters;
-  const NamedParameter* entry = find_entry(names, reference.table, reference.column);
-  const bool is_field = entry == nullptr;
-  if (is_field) entry = find_entry(names, "", reference.table);
-  if (entry == nullptr || (is_field && !entry->has_fields)) return std::nullopt;
+  const NamedParameter* const entry = find_entry(names, reference);
+  if (entry == nullptr) return std::nullopt;
+  const bool is_field = entry->qualifier != reference.table;
   if (names_column(clause.scope, reference)) {
     const bool lacks_field = is_field && entry->kind != NamedParameter::Kind::kValue &&
                              std::ranges::count(entry->field_names, reference.column) == 0;

@@ -1,5 +1,7 @@
 #include "sql/binder/statement_state.h"
 
+#include <tuple>
+
 #include "sql/binder/binder.h"
 #include "sql/parser/parser.h"
 #include "sql/plan/yield.h"
@@ -62,11 +64,19 @@ Result<void> StatementState::count_relation() {
 }
 
 Result<Expression> StatementState::copy_expression(const Expression& expression) {
-  const bool exceeds_budget = plan::contains_expression(
-      expression, [&](const Expression&) { return ++copied_node_count_ > kMaxCopiedNodeCount; });
-  if (!exceeds_budget) return expression;
+  std::size_t node_count = 0;
+  std::ignore = plan::contains_expression(
+      expression, [&](const Expression&) { return ++node_count > kMaxCopiedNodeCount; });
+  TRY(count_expanded_nodes(node_count));
+  return expression;
+}
+
+Result<void> StatementState::count_expanded_nodes(std::size_t node_count) {
+  copied_node_count_ += node_count;
+  if (copied_node_count_ <= kMaxCopiedNodeCount) return {};
   return make_error(ErrorCode::kStatementTooComplex,
-                    "comparisons in the statement expand to more than {} expression nodes",
+                    "comparisons, rows and parameter defaults in the statement expand to more than "
+                    "{} expression nodes",
                     kMaxCopiedNodeCount);
 }
 

@@ -71,6 +71,8 @@ class StatementState {
   // Copies expression within a budget for the statement, because constructs that use an operand
   // several times grow exponentially when they are nested.
   Result<Expression> copy_expression(const Expression& expression);
+  // Counts nodes that are not in the text of the statement against that budget.
+  Result<void> count_expanded_nodes(std::size_t node_count);
 
   void record_access(ObjectId id, QueryCommand command);
 

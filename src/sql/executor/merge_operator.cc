@@ -64,6 +64,7 @@ class MergeOperator final : public Operator {
   // Returns nullptr if the current row needs no change.
   Result<Action*> select_action() {
     Frame& frame = get_frame();
+    TRY(frame.count_elements(merge_.merge_clauses.size()));
     const bool is_matched = !frame.slots[merge_.key_slot].is_null();
     for (const plan::MergeClause& clause : merge_.merge_clauses) {
       if (clause.is_matched == is_matched && TRY(evaluate_conjuncts(frame, clause.conjuncts)))

@@ -4,7 +4,7 @@
 #include <map>
 #include <ranges>
 
-#include "sql/parser/plpgsql_nodes.h"
+#include "sql/parser/plpgsql_names.h"
 
 namespace quorate::plpgsql {
 namespace {
@@ -61,17 +61,13 @@ Result<ReportField> convert_diagnostic(PLpgSQL_getdiag_kind kind) {
 
 class ProgramConverter {
  public:
-  ProgramConverter(const PLpgSQL_function& function, const Signature& signature,
-                   int placeholder_count)
-      : datums_(make_span(function.datums, function.ndatums)),
-        placeholder_count_(placeholder_count),
-        program_{.signature = signature} {
+  ProgramConverter(const PLpgSQL_function& function, const Signature& signature)
+      : datums_(make_span(function.datums, function.ndatums)), program_{.signature = signature} {
     program_.variables.resize(datums_.size());
-    for (int number = placeholder_count; number < function.found_varno; ++number) {
+    for (int number = 0; number < function.found_varno; ++number) {
       program_.parameter_variables.push_back(add_implicit_variable(number, ""));
     }
     if (!signature.is_trigger) program_.numbered_variables = program_.parameter_variables;
-    visible_variables_ = program_.parameter_variables;
     program_.conflict_policy = static_cast<NameConflictPolicy>(function.resolve_option);
     program_.found_variable = add_implicit_variable(function.found_varno, "pg_catalog.bool");
   }
@@ -123,8 +119,6 @@ class ProgramConverter {
     std::optional<std::size_t> index;
     if (item != nullptr) index = scope_indexes_[item];
     for (const PLpgSQL_nsitem* new_item : std::views::reverse(new_items)) {
-      if (new_item->itemtype == PLPGSQL_NSTYPE_REC && new_item->itemno < placeholder_count_)
-        continue;
       ScopeEntry entry{.name = static_cast<const char*>(new_item->name), .previous_index = index};
       if (new_item->itemtype != PLPGSQL_NSTYPE_LABEL) entry.variable = new_item->itemno;
       index = scope_indexes_[new_item] = program_.scope_entries.size();
@@ -161,24 +155,22 @@ class ProgramConverter {
     return {.sql = convert_value(text), .is_dynamic = true, .arguments = convert_values(arguments)};
   }
 
-  // Replaces a placeholder by the variable that it stands for.
-  VariableIndex resolve_variable(int number) {
-    if (program_.variables[number].is_cursor)
+  VariableIndex resolve_variable(VariableIndex index) {
+    if (program_.variables[index].is_cursor)
       failure_ = make_unsupported_error("a cursor as a value");
-    if (number >= placeholder_count_) return number;
-    const std::string_view name = get_datum<PLpgSQL_variable>(number).refname;
-    for (const VariableIndex index : std::views::reverse(visible_variables_)) {
-      if (program_.variables[index].name == name) return index;
-    }
-    failure_ = make_syntax_error(fmt::format(R"("{}" is not a known variable)", name));
-    return number;
+    return index;
   }
 
   Target convert_target(int number) {
     if (datums_[number]->dtype != PLPGSQL_DTYPE_RECFIELD)
       return {.variable = resolve_variable(number)};
-    const auto& field = get_datum<PLpgSQL_recfield>(number);
-    return {resolve_variable(field.recparentno), field.fieldname};
+    std::vector<Target> targets = list_targets(*datums_[number]);
+    resolve_variable(targets.back().variable);
+    for (; targets.size() > 1; targets.pop_back()) {
+      targets[targets.size() - 2].outer_target =
+          std::make_shared<Target>(std::move(targets.back()));
+    }
+    return std::move(targets.front());
   }
 
   // variable may be null.
@@ -305,12 +297,9 @@ class ProgramConverter {
 
   Result<Body> convert_body(const PLpgSQL_stmt_block& node) {
     Block block{.label = copy_string(node.label)};
-    const std::size_t outer_count = visible_variables_.size();
-    const absl::Cleanup end_scope = [&] { visible_variables_.resize(outer_count); };
     for (const int number : make_span(node.initvarnos, node.n_initvars)) {
       TRY(add_declared_variable(number));
       block.variables.push_back(number);
-      visible_variables_.push_back(number);
     }
     block.body = TRY(convert_statements(node.body));
     if (node.exceptions == nullptr) return block;
@@ -339,7 +328,7 @@ class ProgramConverter {
         text.begin();
     const std::size_t value_start = text.find('=', length) + 1;
     const Target target = convert_target(node.varno);
-    if (depth != 0 || !target.field_name.empty() ||
+    if (depth != 0 || (!target.field_name.empty() && !target.outer_target) ||
         text.find_first_of("[.", length) < value_start) {
       return make_unsupported_error("this assignment to a part of an array");
     }
@@ -354,10 +343,16 @@ class ProgramConverter {
     // The text starts with the target. Comments have been removed.
     const std::string_view text = node.expr->query;
     bool is_quoted = false;
+    int name_count = 1;
     const auto* const end = std::ranges::find_if(text, [&](char character) {
       is_quoted ^= character == '"';
+      if (!is_quoted && character == '.') ++name_count;
       return !is_quoted && (character == '=' || character == '[');
     });
+    // The grammar takes at most this many names for the target, and skips the others.
+    constexpr int kMaxNameCount = 3;
+    if (name_count > kMaxNameCount)
+      return make_unsupported_error("an assignment target of more than three names");
     if (*end == '[') return convert_element_assignment(node, text.substr(end - text.begin()));
     return Assignment{convert_target(node.varno),
                       convert_assigned_value({std::next(end), text.end()}, node.expr->ns)};
@@ -439,8 +434,7 @@ class ProgramConverter {
     const PLpgSQL_nsitem* const item =
         plpgsql_ns_lookup(node.expr->ns, /*localmode=*/false,
                           normalize_word(node.expr->query).c_str(), nullptr, nullptr, nullptr);
-    if (item == nullptr || item->itemno < placeholder_count_)
-      return Return{.value = convert_value(node.expr)};
+    if (item == nullptr) return Return{.value = convert_value(node.expr)};
     return Return{.variable = resolve_variable(item->itemno)};
   }
 
@@ -503,9 +497,6 @@ class ProgramConverter {
   }
 
   std::span<PLpgSQL_datum*> datums_;
-  int placeholder_count_;
-  // In the order of their declarations.
-  std::vector<VariableIndex> visible_variables_;
   // The first error of a function that returns no Result.
   std::optional<Failure> failure_;
   Program program_;
@@ -526,9 +517,8 @@ ErrorCode convert_error_code(int packed_code) {
   return ErrorCode{pack_sqlstate(sqlstate)};
 }
 
-Result<Program> convert_program(const PLpgSQL_function& function, const Signature& signature,
-                                int placeholder_count) {
-  return ProgramConverter(function, signature, placeholder_count).finish(*function.action);
+Result<Program> convert_program(const PLpgSQL_function& function, const Signature& signature) {
+  return ProgramConverter(function, signature).finish(*function.action);
 }
 
 std::string normalize_word(std::string text) {

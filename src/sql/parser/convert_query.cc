@@ -344,7 +344,13 @@ Result<void> convert_merge(const MergeStmt& node, ast::Query& query, int depth) 
   merge.table = TRY(convert_target_table(*node.relation));
   merge.source = TRY(convert_from_item(node.sourceRelation, depth));
   merge.condition = TRY(convert_expression(node.joinCondition, depth));
+  // The writer of each clause considers all others, for every partition.
+  constexpr std::size_t kMaxClauseCount = 100;
   for (const MergeWhenClause* clause : get_elements<MergeWhenClause>(node.mergeWhenClauses)) {
+    if (merge.clauses.size() == kMaxClauseCount) {
+      return make_error(ErrorCode::kStatementTooComplex, "MERGE can have at most {} WHEN clauses",
+                        kMaxClauseCount);
+    }
     if (std::ranges::any_of(merge.clauses, [&](const ast::MergeClause& earlier) {
           return earlier.is_matched == clause->matched && !earlier.condition;
         })) {

@@ -78,6 +78,12 @@ Result<void> convert_option(const DefElem& option, ast::RoutineOptions& options)
   } else if (name == "cost" || name == "rows") {
     (name == "cost" ? options.cost : options.row_count) = TRY(convert_estimate(option));
   } else if (name == "set") {
+    // Each clause copies all settings of the session at each call.
+    constexpr std::size_t kMaxSettingCount = 256;
+    if (options.settings.size() == kMaxSettingCount) {
+      return make_error(ErrorCode::kProgramLimitExceeded,
+                        "a routine definition can have at most {} SET clauses", kMaxSettingCount);
+    }
     options.settings.push_back(
         TRY(convert_routine_setting(cast_node<VariableSetStmt>(option.arg))));
   } else if (name != "as" && name != "language") {

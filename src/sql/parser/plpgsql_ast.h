@@ -5,6 +5,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <variant>
@@ -50,6 +51,10 @@ struct Target {
   VariableIndex variable = 0;
   // Empty for the whole variable.
   std::string field_name;
+  // Set if only this field of the composite field is assigned.
+  std::string subfield_name{};
+  // What the name means instead if variable turns out to have no fields. Can be null.
+  std::shared_ptr<const Target> outer_target{};
 };
 
 struct Query {

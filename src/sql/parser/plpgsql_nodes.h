@@ -24,9 +24,7 @@ inline constexpr Oid kRefcursorOid = 1790;
 // Converts PostgreSQL's packed form of an SQLSTATE.
 [[nodiscard]] ErrorCode convert_error_code(int packed_code);
 
-// The first datums of function are placeholder_count records that stand for the visible variable
-// with their name, and then the parameters.
-Result<Program> convert_program(const PLpgSQL_function& function, const Signature& signature,
-                                int placeholder_count);
+// The first datums of function are the parameters.
+Result<Program> convert_program(const PLpgSQL_function& function, const Signature& signature);
 
 }  // namespace quorate::plpgsql

@@ -2,16 +2,13 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/functional/function_ref.h>
-#include <absl/strings/ascii.h>
 #include <dlfcn.h>
 
-#include <algorithm>
 #include <csetjmp>
-#include <set>
 
 #include "runtime/background.h"
 #include "runtime/execution_context.h"
-#include "sql/parser/plpgsql_nodes.h"
+#include "sql/parser/plpgsql_names.h"
 #include "sql/parser/preprocessor.h"
 
 // libpg_query makes these variables thread-local, unlike the declarations in PostgreSQL's headers.
@@ -94,42 +91,14 @@ Result<Output> run_parser(absl::FunctionRef<void()> parse,
   return convert_error(*error);
 }
 
-// Returns the names that precede a dot, as r does in r.field.
-std::set<std::string> list_qualifiers(std::string_view text) {
-  std::set<std::string> names;
-  for (std::size_t end = text.find('.'); end != std::string_view::npos; end = text.find('.')) {
-    const std::string_view prefix = text.substr(0, end);
-    text.remove_prefix(end + 1);
-    if (text.empty() || (text.front() != '"' && !is_name_character(text.front()))) continue;
-    if (prefix.size() > 2 && prefix.back() == '"') {
-      const std::size_t begin = prefix.rfind('"', end - 2) + 1;
-      names.emplace(prefix.substr(begin, end - 1 - begin));
-    } else {
-      const auto begin = std::find_if_not(prefix.rbegin(), prefix.rend(), is_name_character);
-      names.insert(absl::AsciiStrToLower(std::string(begin.base(), prefix.end())));
-    }
-  }
-  std::erase_if(names, [](const std::string& name) {
-    return name.empty() || absl::ascii_isdigit(name.front());
-  });
-  return names;
-}
-
-// The library allows an assignment to a field only for a record, and cannot know which types are
-// composite. So each of qualifiers is declared as a record, outside the scope of the parameters.
 // See try_call_library.
-void compile_function(const char* text, const Signature& signature,
-                      const std::set<std::string>& qualifiers, PLpgSQL_function& function) {
+void compile_function(const char* text, const Signature& signature, PLpgSQL_function& function) {
   library_function = &function;
   library_compile_context = library_memory_context;
   library_checks_syntax = true;
   plpgsql_scanner_init(text);
   plpgsql_start_datums();
   plpgsql_ns_init();
-  plpgsql_ns_push("", PLPGSQL_LABEL_OTHER);
-  for (const std::string& name : qualifiers) {
-    plpgsql_build_record(name.c_str(), 0, nullptr, 0, /*add2namespace=*/true);
-  }
   plpgsql_ns_push(signature.name.c_str(), PLPGSQL_LABEL_BLOCK);
   PLpgSQL_type* const scalar_type = plpgsql_build_datatype(0, -1, 0, nullptr);
   int parameter_count = 0;
@@ -152,16 +121,21 @@ void compile_function(const char* text, const Signature& signature,
 
 Result<Program> parse_on_current_thread(std::string_view text, const Signature& signature) {
   const PreprocessedText preprocessed = TRY(preprocess_text(text));
-  const std::set<std::string> qualifiers = list_qualifiers(preprocessed.text);
+  ParserLookups lookups(
+      preprocessed.text);  // NOLINT(misc-const-correctness): the library changes it.
   PLpgSQL_function function{};
   Result<Program> program;
   call_on_new_stack(kBaseStackBytes + (preprocessed.token_count * kStackBytesPerToken), [&] {
     program = run_parser<Program>(
-        [&] { compile_function(preprocessed.text.c_str(), signature, qualifiers, function); },
-        [&] { return convert_program(function, signature, static_cast<int>(qualifiers.size())); });
+        [&] { compile_function(preprocessed.text.c_str(), signature, function); },
+        [&] { return convert_program(function, signature); });
   });
   library_function = nullptr;
-  return program;
+  if (!lookups.exceeds_limit()) return program;
+  return make_error(ErrorCode::kStatementTooComplex,
+                    "the PL/pgSQL program has too many variables for its size: resolving its names "
+                    "takes more than {} comparisons",
+                    ParserLookups::kMaxStepCount);
 }
 
 }  // namespace

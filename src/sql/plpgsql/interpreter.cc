@@ -24,6 +24,11 @@ TypedValue make_text(std::string_view text) {
   return {Value::from_string(text), {TypeId::kText}};
 }
 
+std::size_t get_report_size(const ErrorFields& fields) {
+  return fields.message.size() + fields.detail.size() + fields.hint.size() + fields.context.size() +
+         fields.table_name.size() + fields.column_name.size() + fields.constraint_name.size();
+}
+
 class Interpreter {
  public:
   Interpreter(SessionContext& context, CompiledProgram& compiled, Variables& variables,
@@ -177,6 +182,8 @@ class Interpreter {
     });
     if (handler == block.handlers.end()) return Failure(std::move(*error));
     has_located_error_ = false;
+    MemoryAccount memory = variables_.create_memory_account();
+    TRY(memory.add_bytes(get_report_size(fields)));
     TRY(variables_.define_variable(block.code_variable,
                                    make_text(get_report_field(fields, ReportField::kCode))));
     TRY(variables_.define_variable(block.message_variable, make_text(fields.message)));
@@ -293,6 +300,8 @@ class Interpreter {
     const std::optional<TypeId> element_type = get_type_info(array.type.id).element_type;
     if (!element_type) return make_error(ErrorCode::kDatatypeMismatch, "FOREACH requires an array");
     const Type type{*element_type};
+    MemoryAccount memory = variables_.create_memory_account();
+    if (!array.value.has_copies()) TRY(memory.add_bytes(array.value.get_heap_size()));
     return run_iterations(loop, [&](std::size_t count) -> Result<bool> {
       if (count == array.value.get_array().size()) return false;
       TRY(variables_.assign_value(source.target, {array.value.get_array()[count], type}));
@@ -410,7 +419,7 @@ class Interpreter {
     const Value index =
         assignment.index ? TRY(sql_.evaluate_as(*assignment.index, TypeId::kInt4)) : Value();
     const TypedValue value = TRY(sql_.evaluate_value(assignment.value));
-    TRY(assignment.index ? variables_.assign_element(assignment.target.variable, index, value)
+    TRY(assignment.index ? variables_.assign_element(assignment.target, index, value)
                          : variables_.assign_value(assignment.target, value));
     return nullptr;
   }

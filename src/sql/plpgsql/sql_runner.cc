@@ -246,11 +246,19 @@ Result<NestedResult> SqlRunner::execute_dynamic_query(const Query& query, RowCon
   std::optional<std::string> text = TRY(evaluate_text(query.sql));
   if (!text)
     return make_error(ErrorCode::kNullValueNotAllowed, "the query text of EXECUTE is NULL");
+  // The syntax tree and the plan stay while the statement runs others. Most of a long text is
+  // usually in literals, which do not expand.
+  constexpr std::size_t kTreeBytesPerCharacter = 64;
+  constexpr std::size_t kMaxExpandedLength = std::size_t{1} << 20U;
+  MemoryAccount memory = variables_.create_memory_account();
+  TRY(memory.add_bytes(text->size() +
+                       (std::min(text->size(), kMaxExpandedLength) * kTreeBytesPerCharacter)));
   NamedParameters names{.argument_count = static_cast<int>(query.arguments.size())};
   std::vector<Type> types;
   std::vector<Value> parameters;
   for (const Sql& argument : query.arguments) {
     TypedValue parameter = TRY(evaluate_value(argument));
+    if (!parameter.value.has_copies()) TRY(memory.add_bytes(parameter.value.get_heap_size()));
     names.declared_types.push_back(parameter.type);
     types.push_back(parameter.type.get_base_type());
     parameters.push_back(std::move(parameter.value));

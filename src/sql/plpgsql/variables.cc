@@ -20,6 +20,14 @@ Result<Value> make_row_value(TypeId type, std::span<const ResultColumn> columns,
   return make_record(type, types, row, Value::from_array(std::move(names)));
 }
 
+Variables::~Variables() {
+  for (const Variable& variable : variables_) {
+    for (const Value& value : variable.values) {
+      memory_->release_value(value);
+    }
+  }
+}
+
 std::shared_ptr<TypeCache> Variables::get_type_cache() {
   SearchPath search_path = context_.get_session_search_path();
   if (!shared_cache_ || shared_cache_->catalog != context_.get_catalog() ||
@@ -72,9 +80,10 @@ Result<void> Variables::declare_variable(VariableIndex index, Type type) {
   using enum Variable::Kind;
   const bool is_row = is_composite_type(type.id) && !type.is_domain();
   if (type.id == TypeId::kRecord) {
-    reset_variable(index, kRecord, nullptr);
+    TRY(reset_variable(index, kRecord, nullptr));
   } else {
-    reset_variable(index, is_row ? kRow : kScalar, TRY(get_columns(type)));
+    Columns columns = TRY(get_columns(type));
+    TRY(reset_variable(index, is_row ? kRow : kScalar, std::move(columns)));
   }
   variables_[index].row_type = is_row ? type.id : TypeId::kRecord;
   return {};
@@ -97,10 +106,8 @@ Result<TypedValue> Variables::get_value(VariableIndex index) const {
 Result<void> Variables::assign_record(VariableIndex index, const TypedValue& source) {
   const Variable& variable = variables_[index];
   const bool is_row = variable.kind == Variable::Kind::kRow;
-  if (source.value.is_null()) {
-    reset_variable(index, variable.kind, is_row ? variable.columns : nullptr);
-    return {};
-  }
+  if (source.value.is_null())
+    return reset_variable(index, variable.kind, is_row ? variable.columns : nullptr);
   if (!is_row && !is_record_type(source.type.id)) {
     return make_error(ErrorCode::kFeatureNotSupported,
                       "input of anonymous composite types is not supported");
@@ -112,38 +119,89 @@ Result<void> Variables::assign_record(VariableIndex index, const TypedValue& sou
   return assign_row({&target, 1}, TRY(get_record_columns(record)), RecordView(record).get_fields());
 }
 
-void Variables::reset_variable(VariableIndex index, Variable::Kind kind, Columns columns) {
+Result<void> Variables::reset_variable(VariableIndex index, Variable::Kind kind, Columns columns) {
   Variable& variable = variables_[index];
   for (const Value& value : variable.values) {
-    total_bytes_ -= value.get_heap_size();
+    memory_->release_value(value);
   }
+  const std::size_t old_capacity = variable.values.capacity();
   variable.kind = kind;
   variable.is_null_row = kind == Variable::Kind::kRow;
   variable.values.assign(columns ? columns->size() : 0, Value());
   variable.columns = std::move(columns);
+  const std::size_t added_bytes = (variable.values.capacity() - old_capacity) * sizeof(Value);
+  // Each run declares at least FOUND.
+  return slot_memory_.add_bytes(
+      added_bytes + (slot_memory_.get_used_bytes() == 0 ? std::span(variables_).size_bytes() : 0));
+}
+
+const Target& Variables::select_target(const Target& target) const {
+  const Target* selected = &target;
+  while (selected->outer_target && !variables_[selected->variable].has_fields()) {
+    selected = selected->outer_target.get();
+  }
+  return *selected;
+}
+
+Result<TypedValue> Variables::replace_field(const TypedValue& record, std::string_view name,
+                                            std::string_view subfield_name,
+                                            const TypedValue& source) {
+  const TypeId type = record.type.id;
+  if (!is_composite_type(type)) {
+    return make_error(ErrorCode::kDatatypeMismatch,
+                      R"(cannot assign to field "{}", because type {} is not composite)", name,
+                      format_type(record.type));
+  }
+  const Columns columns =
+      TRY(record.value.is_null() ? get_columns({type}) : get_record_columns(record.value));
+  const auto column = std::ranges::find(*columns, name, &ResultColumn::name);
+  if (column == columns->end()) {
+    return make_error(
+        ErrorCode::kUndefinedColumn,
+        R"(cannot assign to field "{}", because the composite type has no such field)", name);
+  }
+  std::vector<Value> fields(columns->size());
+  if (!record.value.is_null())
+    std::ranges::copy(RecordView(record.value).get_fields(), fields.begin());
+  Value& field = fields[column - columns->begin()];
+  const TypedValue new_field =
+      subfield_name.empty() ? source
+                            : TRY(replace_field({field, column->type}, subfield_name, "", source));
+  field = TRY(convert_value(new_field, column->type));
+  return TypedValue{TRY(make_row_value(type, *columns, fields)), {type}};
 }
 
 Result<void> Variables::assign_value(const Target& target, const TypedValue& source) {
-  const Variable& variable = variables_[target.variable];
-  if (target.field_name.empty()) {
-    return variable.kind == Variable::Kind::kScalar ? store_value(target.variable, 0, source)
-                                                    : assign_record(target.variable, source);
+  const auto& [index, field_name, subfield_name, outer_target] = select_target(target);
+  const Variable& variable = variables_[index];
+  const bool is_scalar = variable.kind == Variable::Kind::kScalar;
+  if (field_name.empty())
+    return is_scalar ? store_value(index, 0, source) : assign_record(index, source);
+  if (is_scalar && variable.has_fields()) {
+    return store_value(
+        index, 0, TRY(replace_field(TRY(get_value(index)), field_name, subfield_name, source)));
   }
-  const std::string& name = program_.variables[target.variable].name;
+  const std::string& name = program_.variables[index].name;
   if (!variable.columns) {
     return make_error(ErrorCode::kObjectNotInPrerequisiteState,
                       R"(record "{}" is not assigned yet)", name);
   }
-  const auto field = std::ranges::find(*variable.columns, target.field_name, &ResultColumn::name);
+  const auto field = std::ranges::find(*variable.columns, field_name, &ResultColumn::name);
   if (field == variable.columns->end()) {
     return make_error(ErrorCode::kUndefinedColumn, R"(record "{}" has no field "{}")", name,
-                      target.field_name);
+                      field_name);
   }
-  return store_value(target.variable, field - variable.columns->begin(), source);
+  const std::size_t field_index = field - variable.columns->begin();
+  if (subfield_name.empty()) return store_value(index, field_index, source);
+  return store_value(
+      index, field_index,
+      TRY(replace_field({variable.values[field_index], field->type}, subfield_name, "", source)));
 }
 
-Result<void> Variables::assign_element(VariableIndex index, const Value& subscript,
+Result<void> Variables::assign_element(const Target& target, const Value& subscript,
                                        const TypedValue& source) {
+  // For a field, this is its record, which is refused below.
+  const VariableIndex index = select_target(target).variable;
   const auto [array, type] = TRY(get_value(index));
   if (!is_array_type(type.id) || (!subscript.is_null() && subscript.get_integer() < 1)) {
     return make_error(ErrorCode::kFeatureNotSupported,
@@ -158,6 +216,7 @@ Result<void> Variables::assign_element(VariableIndex index, const Value& subscri
     return make_error(ErrorCode::kFeatureNotSupported,
                       "an array that starts at subscript {} is not supported", count);
   }
+  TRY(check_array_size(count));
   TRY(check_value_size(count * sizeof(Value)));
   elements.resize(std::max(elements.size(), count));
   elements[count - 1] = TRY(convert_value(source, {get_scalar_type(type.id), type.typmod}));
@@ -171,7 +230,7 @@ Result<void> Variables::assign_row(std::span<const Target> targets, const Column
     if (index >= columns->size()) return TypedValue{.type = {TypeId::kText}};
     return TypedValue{row.empty() ? Value() : row[index], (*columns)[index].type};
   };
-  const Target& first = targets.front();
+  const Target& first = select_target(targets.front());
   const Variable& variable = variables_[first.variable];
   if (targets.size() > 1 || !variable.has_fields() || !first.field_name.empty()) {
     for (std::size_t index = 0; index < targets.size(); ++index) {
@@ -184,7 +243,7 @@ Result<void> Variables::assign_row(std::span<const Target> targets, const Column
                       "assigning a row to a variable of a domain is not supported");
   }
   if (variable.kind == Variable::Kind::kRecord)
-    reset_variable(first.variable, variable.kind, columns);
+    TRY(reset_variable(first.variable, variable.kind, columns));
   for (std::size_t index = 0; index < variable.values.size(); ++index) {
     TRY(store_value(first.variable, index, get_field(index)));
   }
@@ -202,12 +261,8 @@ Result<void> Variables::store_value(VariableIndex index, std::size_t field_index
                       declaration.name);
   }
   Value& old_value = variable.values[field_index];
-  const std::size_t total_bytes = total_bytes_ - old_value.get_heap_size() + value.get_heap_size();
-  if (const std::size_t max_bytes = context_.get_memory_limits(MemoryUse::kQuery).max_bytes;
-      total_bytes > max_bytes) {
-    return make_error(ErrorCode::kOutOfMemory, "the PL/pgSQL variables exceed {} bytes", max_bytes);
-  }
-  total_bytes_ = total_bytes;
+  TRY(memory_->add_value(value));
+  memory_->release_value(old_value);
   old_value = std::move(value);
   variable.is_null_row = false;
   return {};

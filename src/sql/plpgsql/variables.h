@@ -11,6 +11,7 @@
 #include "sql/context/session_context.h"
 #include "sql/evaluator/row_expression.h"
 #include "sql/parser/plpgsql_ast.h"
+#include "sql/plpgsql/routine_memory.h"
 #include "types/user_type.h"
 
 namespace quorate::plpgsql {
@@ -71,6 +72,13 @@ class Variables {
         program_(program),
         shared_cache_(shared_cache),
         variables_(program.variables.size()) {}
+  Variables(const Variables&) = delete;
+  Variables& operator=(const Variables&) = delete;
+  ~Variables();
+
+  // For what a statement holds besides variables while it runs others. Counts against the same
+  // limit.
+  [[nodiscard]] MemoryAccount create_memory_account() { return memory_->create_account(); }
 
   // The result is valid for the current catalog and search path.
   std::shared_ptr<TypeCache> get_type_cache();
@@ -90,10 +98,11 @@ class Variables {
   // Requires a record that is not NULL.
   Result<Columns> get_record_columns(const Value& record);
 
-  // These fail with kOutOfMemory if all variables together exceed the memory of a statement.
+  // These fail with kOutOfMemory if the variables of all running routines together exceed the
+  // memory of a statement.
   Result<void> assign_value(const Target& target, const TypedValue& source);
   // Extends the array with NULLs as needed.
-  Result<void> assign_element(VariableIndex index, const Value& subscript,
+  Result<void> assign_element(const Target& target, const Value& subscript,
                               const TypedValue& source);
   // row is empty to assign NULLs.
   Result<void> assign_row(std::span<const Target> targets, const Columns& columns,
@@ -104,14 +113,20 @@ class Variables {
 
  private:
   Result<void> assign_record(VariableIndex index, const TypedValue& source);
-  void reset_variable(VariableIndex index, Variable::Kind kind, Columns columns);
+  [[nodiscard]] const Target& select_target(const Target& target) const;
+  // Returns record with source in the field called name.
+  Result<TypedValue> replace_field(const TypedValue& record, std::string_view name,
+                                   std::string_view subfield_name, const TypedValue& source);
+  Result<void> reset_variable(VariableIndex index, Variable::Kind kind, Columns columns);
   Result<void> store_value(VariableIndex index, std::size_t field_index, const TypedValue& source);
 
   SessionContext& context_;
   const Program& program_;
   std::shared_ptr<TypeCache>& shared_cache_;
   std::vector<Variable> variables_;
-  std::size_t total_bytes_ = 0;
+  std::shared_ptr<RoutineMemory> memory_ = RoutineMemory::get_instance(context_);
+  // For variables_, without the allocations of their values.
+  MemoryAccount slot_memory_ = memory_->create_account();
 };
 
 }  // namespace quorate::plpgsql
