@@ -40,6 +40,7 @@ constexpr auto kReservedRanges = std::to_array<ReservedRange>({
     {kFeedBatchTree},
     {kReplicationSlotTree},
     {kFeedDroppedTreeListTree},
+    {kSlotPositionTree},
     {kUnversionedBarrierTree},
     {kFirstLockTree, kLockTreeCount},
     {kFirstTurnPage, kTurnPageCount},

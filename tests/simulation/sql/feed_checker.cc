@@ -191,6 +191,8 @@ void FeedChecker::apply_change(Tables& tables, const std::string& change) {
   CHECK(RE2::FullMatch(change, kChange, &names, &event, &old_row, &row), "{}", change);
   for (const absl::string_view qualified_name : absl::StrSplit(names, ", ")) {
     const std::string name(qualified_name.substr(qualified_name.find('.') + 1));
+    // test_decoding also shows the tables that the workload creates, which are not copied.
+    if (!tables.contains(name)) continue;
     std::multiset<TableRow>& rows = tables.at(name);
     if (event == "TRUNCATE") {
       rows.clear();
