@@ -50,14 +50,16 @@ HistoryMatch match_history(const CommitLog& log, const EntryHeader& entry) {
 }  // namespace
 
 void BackupSource::start() {
-  if (is_existing_path(marker_path_)) {
+  std::vector<std::uint64_t> archive_ids;
+  if (probe_path(marker_path_).value_or(true)) {
     // The marker can be damaged, or be that of a release that did not list the archives.
-    marked_ids_ = decode<std::vector<std::uint64_t>>(read_whole_file(marker_path_).value_or(""))
+    archive_ids = decode<std::vector<std::uint64_t>>(read_whole_file(marker_path_).value_or(""))
                       .value_or(std::vector{ArchiveHolds::kUnknownArchiveId});
   }
-  for (const std::uint64_t archive_id : marked_ids_) {
+  for (const std::uint64_t archive_id : archive_ids) {
     node_.get_archive_holds().restore_hold(archive_id, loop_.get_time());
   }
+  marked_ids_ = std::move(archive_ids);
   expire_holds();
 }
 
@@ -70,16 +72,25 @@ void BackupSource::expire_holds() {
 void BackupSource::update_marker() {
   std::vector<std::uint64_t> archive_ids = node_.get_archive_holds().get_archive_ids();
   if (is_writing_marker_ || archive_ids == marked_ids_) return;
-  marked_ids_ = std::move(archive_ids);
+  marked_ids_ = archive_ids;
   is_writing_marker_ = true;
-  const auto write_marker = [ids = marked_ids_, path = marker_path_] {
-    const Result<void> result =
-        ids.empty() ? remove_file_durably(path) : replace_file(path, encode(ids));
-    if (!result) spdlog::warn("{}", result.error()->message);
+  const auto result = std::make_shared<Result<void>>();
+  const auto write_marker = [result, ids = std::move(archive_ids), path = marker_path_] {
+    *result = ids.empty() ? remove_file_durably(path) : replace_file(path, encode(ids));
   };
-  loop_.run_in_background(write_marker, [this] {
-    is_writing_marker_ = false;
-    update_marker();
+  loop_.run_in_background(write_marker, [this, result] {
+    if (*result) {
+      is_writing_marker_ = false;
+      update_marker();
+      return;
+    }
+    spdlog::warn("{}", result->error()->message);
+    // The file may have either contents now.
+    marked_ids_.reset();
+    loop_.schedule(kExpiryInterval, [this] {
+      is_writing_marker_ = false;
+      update_marker();
+    });
   });
 }
 

@@ -33,8 +33,8 @@ class BackupSource {
   EventLoop& loop_;
   StorageNode& node_;
   std::filesystem::path marker_path_;
-  // What the marker lists, once the write in progress has ended.
-  std::vector<std::uint64_t> marked_ids_;
+  // What the marker lists, once the write in progress has ended. Absent after a failed write.
+  std::optional<std::vector<std::uint64_t>> marked_ids_;
   bool is_writing_marker_ = false;
 };
 

@@ -1,8 +1,10 @@
 #include <spdlog/spdlog.h>
 
+#include "base/checksum.h"
 #include "node/node_process.h"
 #include "platform/file_disk.h"
 #include "platform/rocksdb_store.h"
+#include "protocol/log_history.h"
 #include "runtime/background.h"
 #include "runtime/completion_waiter.h"
 #include "storage/cluster_progress.h"
@@ -22,15 +24,31 @@ constexpr Duration kRestartDelay = std::chrono::milliseconds(100);
 // B5: the logs of the new volume continue those of the old one, so that no page id, epoch or entry
 // that the pages mention is used again.
 LogHeaders create_close_markers(const LogHeaders& last_headers) {
+  // E4: the id of the new epoch must be equal on every node.
+  const LowWaterMark low_water_mark = make_first_sequence(compute_checksum(encode(last_headers)));
   LogHeaders markers;
   std::ranges::transform(last_headers, markers.begin(), [&](const EntryHeader& last) {
     return EntryHeader{.position = {last.position.epoch + 1, last.position.index + 1},
                        .kind = EntryKind::kCloseMarker,
                        .dependencies = get_indexes(last_headers),
+                       .low_water_mark = low_water_mark,
                        .next_page_number = last.next_page_number,
                        .membership_version = kInitialMembershipVersion};
   });
   return markers;
+}
+
+// Keeps the directory itself, which can be a mount point or a symbolic link to another disk.
+Result<void> clear_directory(const std::filesystem::path& path) {
+  if (!TRY(probe_path(path))) return {};
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path, error), end; entry != end;
+       entry.increment(error)) {
+    // A file system of its own has this directory, which only root may remove.
+    if (entry->path().filename() != "lost+found") TRY(remove_directory(entry->path()));
+  }
+  if (error) return make_file_error("list", path, error.value());
+  return {};
 }
 
 Result<std::vector<CopiedPage>> decompress_pages(const std::vector<PageBlock>& blocks) {
@@ -170,6 +188,7 @@ class RestoreService final : public NodeService, private MessageReceiver {
     for (Slot slot = 0; slot < kSlotCount; ++slot) {
       const EntryHeader& marker = markers.at(slot);
       checkpoint.logs.at(slot) = {.position = marker.position,
+                                  .low_water_mark = marker.low_water_mark,
                                   .membership_version = marker.membership_version};
       wal_.append(WalRecord(LogStateRecord{.slot = slot,
                                            .assignment_version = kInitialMembershipVersion,
@@ -216,8 +235,8 @@ class RestoreService final : public NodeService, private MessageReceiver {
 
 Result<std::unique_ptr<NodeService>> create_restore_service(const NodeEnvironment& environment) {
   const DataDirectory& directory = *environment.data_directory;
-  TRY(remove_directory(directory.get_wal_path()));
-  TRY(remove_directory(directory.get_pages_path()));
+  TRY(clear_directory(directory.get_wal_path()));
+  TRY(clear_directory(directory.get_pages_path()));
   return std::make_unique<RestoreService>(
       environment, TRY(open_file_disk(environment.loop, directory.get_wal_path())));
 }

@@ -157,10 +157,12 @@ Result<void> check_continuity(const Repository& repository, const BackupChain& c
   for (std::size_t index = 0; index + 1 < chain.size(); ++index) {
     TRY(check.add_backup(chain[index]));
     // The restore does not need these log files, which may be pruned or end at a gap.
-    std::ignore = replay_archive(repository, chain[index].manifest.start.archive,
-                                 get_closure(chain[index + 1].manifest.start.archive.last_headers),
-                                 add_entry);
+    const Result<void> replay = replay_archive(
+        repository, chain[index].manifest.start.archive,
+        get_closure(chain[index + 1].manifest.start.archive.last_headers), add_entry);
     if (!continuity) return continuity;
+    if (!replay && replay.error()->code != ErrorCode::kDataCorrupted)
+      return Failure(replay.error());
   }
   TRY(check.add_backup(chain.back()));
   TRY(replay_archive(repository, chain.back().manifest.start.archive, last, add_entry));

@@ -1,0 +1,27 @@
+# A restore replaces a linked `pages/`, or fails on a mounted one
+
+## Found by
+
+An independent model tester, script `restore_removes_link_to_page_disk.py`.
+
+## Symptom
+
+A symbolic link to another disk was replaced by a directory, so the restored pages went to the disk of
+the data directory. With a mount point, the node exited at every start.
+
+## Cause
+
+A node that awaits a restore removed `wal/` and `pages/` themselves.
+
+## Fix
+
+It removes only their entries. `create-volume` still requires that both are absent, so the link or the
+mount follows that command.
+
+## Cost
+
+None.
+
+## Test
+
+`tests/regressions/restore_removes_link_to_page_disk.py`.
