@@ -7,6 +7,7 @@
 #include "base/checksum.h"
 #include "base/probe.h"
 #include "protocol/log_fetcher.h"
+#include "protocol/page_bound.h"
 
 namespace quorate {
 namespace {
@@ -29,8 +30,11 @@ const LogHistories* find_histories(const Message& message) {
   return notice == nullptr ? nullptr : &notice->histories;
 }
 
-std::optional<std::string> describe_discarded_entries(const LogPositions& held,
+std::optional<std::string> describe_discarded_entries(LogPositions held, const PageBound& bound,
                                                       std::span<const ForcedRestart> restarts) {
+  for (const ForcedRestart& restart : restarts) {
+    held = bound.raise_positions(held, restart);
+  }
   std::vector<std::string> ranges;
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     const auto restart = std::ranges::find_if(restarts, [&](const ForcedRestart& candidate) {
@@ -280,8 +284,9 @@ std::optional<std::string> HistoryGuard::find_fence_reason(const ForcedRestartLi
                                                            bool erases_entries) const {
   const std::vector<ForcedRestart>& own = forced_restarts_.restarts;
   const auto [first_replaced, first_new] = std::ranges::mismatch(own, list.restarts);
-  if (std::optional<std::string> reason = describe_discarded_entries(
-          held, {first_new, list.restarts.end() - (erases_entries ? 1 : 0)})) {
+  if (std::optional<std::string> reason =
+          describe_discarded_entries(held, storage_->get_page_bound(),
+                                     {first_new, list.restarts.end() - (erases_entries ? 1 : 0)})) {
     return reason;
   }
   // Of two concurrent restarts, one that has led to no entry can be replaced.
@@ -324,7 +329,8 @@ bool HistoryGuard::adopt_forced_restarts(const ForcedRestartList& list, bool era
 }
 
 void HistoryGuard::check_page_store(const LogPositions& checkpointed) {
-  if (auto reason = describe_discarded_entries(checkpointed, forced_restarts_.restarts)) {
+  if (auto reason = describe_discarded_entries(checkpointed, storage_->get_page_bound(),
+                                               forced_restarts_.restarts)) {
     halt(HaltCause::kFenced, std::move(*reason));
   }
 }

@@ -14,6 +14,7 @@ namespace quorate {
 
 class LogConsumer;
 class NodeContext;
+struct PageBound;
 
 enum class HaltCause : std::uint8_t {
   // E2: the logs lack an entry that some node has applied.
@@ -44,6 +45,7 @@ class HistoryGuard {
     virtual ~Storage() = default;
     // Returns the last entries in the WAL or the page store, or nothing until both are open.
     [[nodiscard]] virtual std::optional<LogPositions> get_stored_positions() const = 0;
+    [[nodiscard]] virtual const PageBound& get_page_bound() const = 0;
     // Returns LogHistory::get_suffix of each log.
     [[nodiscard]] virtual LogHistories get_log_histories(std::size_t chosen_epoch_count) const = 0;
     // Returns the last entry of each log that the page store has checkpointed.

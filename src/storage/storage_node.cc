@@ -102,6 +102,7 @@ void StorageNode::start_segments() {
   }
   if (origin_scanner_ && !origin_scanner_->is_finished()) return;
   guard.check_page_store(get_positions(database_.get_checkpoint().logs));
+  guard.record_page_origins(get_page_bound().entries);
   logs_.start_replicas(get_page_store_positions());
   segments_.emplace(context_, options_, database_, progress_);
 }
@@ -249,6 +250,7 @@ std::optional<DiskSummary> StorageNode::get_disk_summary(const Snapshot& availab
   if (!held) return std::nullopt;
   return DiskSummary{.logs = logs_.get_summaries(available),
                      .held_positions = *held,
+                     .page_bound = get_page_bound(),
                      .checkpoint = database_.get_checkpoint(),
                      .forced_restarts = context_.get_history_guard().get_forced_restarts()};
 }
@@ -264,7 +266,8 @@ Result<void> StorageNode::force_restart(const ForcedRestartPlan& plan) {
     // An entry that has arrived since the planning may be acknowledged, so it must not be erased.
     const std::optional<LogPositions> held = guard.get_held_positions();
     return segments_ && held &&
-           std::ranges::equal(*held, plan.held_positions, std::ranges::less_equal()) &&
+           std::ranges::equal(get_page_bound().raise_positions(*held, restarts.back()),
+                              plan.held_positions, std::ranges::less_equal()) &&
            !logs_.has_discarded_base(restarts.back()) &&
            guard.adopt_forced_restarts(plan.list, /*erases_entries=*/true);
   };
@@ -279,8 +282,9 @@ Result<void> StorageNode::force_restart(const ForcedRestartPlan& plan) {
 void StorageNode::handle_forced_restart() {
   append_resume_tick_ = 0;
   HistoryGuard& guard = context_.get_history_guard();
-  const bool has_discarded_entries = guard.get_forced_restarts().restarts.back().discards_any_entry(
-      guard.get_held_positions().value_or(LogPositions()));
+  const ForcedRestart& restart = guard.get_forced_restarts().restarts.back();
+  const bool has_discarded_entries = restart.discards_any_entry(get_page_bound().raise_positions(
+      guard.get_held_positions().value_or(LogPositions()), restart));
   logs_.handle_forced_restart();
   if (!has_discarded_entries) return;
   guard.halt(HaltCause::kFenced, "erasing the entries that the forced restart has discarded");
@@ -294,7 +298,7 @@ bool StorageNode::needs_page_rollback() const {
   const auto& restarts = context_.get_history_guard().get_forced_restarts().restarts;
   const LogPositions checkpointed = get_positions(database_.get_checkpoint().logs);
   const auto restart = std::ranges::find_if(restarts, [&](const ForcedRestart& candidate) {
-    return candidate.discards_any_entry(checkpointed);
+    return candidate.discards_any_entry(get_page_bound().raise_positions(checkpointed, candidate));
   });
   return restarts.end() - restart == 1 &&
          std::ranges::count(restart->excluded_nodes, context_.get_self()) == 0 &&

@@ -118,6 +118,9 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
   void handle_disconnect(NodeId peer) override;
   void handle_long_transfer(NodeId peer) override { logs_.handle_long_transfer(peer); }
   [[nodiscard]] std::optional<LogPositions> get_stored_positions() const override;
+  [[nodiscard]] const PageBound& get_page_bound() const override {
+    return database_.get_page_bound();
+  }
   [[nodiscard]] LogHistories get_log_histories(std::size_t chosen_epoch_count) const override;
   [[nodiscard]] LogHistories get_checkpointed_histories() const override;
   [[nodiscard]] bool has_lost_log() const override { return logs_.has_lost_log(); }

@@ -184,6 +184,7 @@ void PageDatabase::read_checkpoint(std::vector<KeyInterval> lost_keys) {
     const std::string key = make_store_key(KeyKind::kBucket, kCheckpointCounterPage);
     decode_bucket(kCheckpointCounterPage, TRY(reader.read(key)), directory->counters);
     directory->writes = TRY(BucketWrites::read_directory(reader));
+    directory->page_bound = TRY(decode_page_bound(TRY(reader.read(std::string(kPageBoundKey)))));
     return reader.read(std::string(kCheckpointKey)).and_then(decode_checkpoint);
   };
   auto finish = [this, directory, lost_keys = std::move(lost_keys)](Result<Checkpoint> checkpoint) {
@@ -192,6 +193,8 @@ void PageDatabase::read_checkpoint(std::vector<KeyInterval> lost_keys) {
       return;
     }
     checkpoint_ = std::move(*checkpoint);
+    stored_page_bound_ = directory->page_bound;
+    page_bound_.unite(stored_page_bound_);
     for (const KeyInterval& keys : lost_keys) {
       if (const std::optional<PageRange> pages = find_enclosing_pages(keys)) {
         add_damage(*pages, "were in a damaged file");
@@ -210,7 +213,7 @@ void PageDatabase::read_checkpoint(std::vector<KeyInterval> lost_keys) {
 
 void PageDatabase::check_checkpoint_numbers(DirectorySummary directory,
                                             const std::vector<KeyInterval>& lost_keys) {
-  auto& [counters, writes] = directory;
+  auto& [counters, writes, page_bound] = directory;
   normalize_runs(counters);
   const std::span<const VersionRun> batches = find_page_runs(counters, kCheckpointCounterPage);
   checkpoint_number_ = get_counter(counters, kCheckpointCounterPage);
@@ -330,7 +333,8 @@ void PageDatabase::write_batch(BatchFiller fill, Completion<void> completion) {
   directory_cache_->start_write();
   store_.write(
       [fill = std::move(fill), cache = directory_cache_, writes = bucket_writes_, number,
-       floor = directory_floor_](KeyValueStore::Batch& batch) mutable {
+       floor = directory_floor_, bound = page_bound_](KeyValueStore::Batch& batch) mutable {
+        if (bound != PageBound()) batch.put(kPageBoundKey, encode(bound));
         fill(batch, [&](VersionRuns runs) {
           runs.push_back({kCheckpointCounterPage, number, number});
           for (Slot slot = 0; slot < kSlotCount; ++slot) {
@@ -340,16 +344,22 @@ void PageDatabase::write_batch(BatchFiller fill, Completion<void> completion) {
           write_directory(batch, *cache, *writes, std::move(runs));
         });
       },
-      [this, writes = bucket_writes_, number, floor = directory_floor_,
+      [this, writes = bucket_writes_, number, floor = directory_floor_, bound = page_bound_,
        completion = std::move(completion)](Result<void> result) mutable {
         directory_cache_->finish_write();
         writes->finish_batch(result.has_value());
         if (result) {
           checkpoint_number_ = number;
           stored_floor_ = floor;
+          stored_page_bound_ = bound;
         }
         completion(std::move(result));
       });
+}
+
+void PageDatabase::lower_page_bound(const ForcedRestart& restart) {
+  page_bound_.entries.intersect(get_indexes(restart.last_positions));
+  page_bound_.epoch = restart.boundary_epoch;
 }
 
 void PageDatabase::clear_quarantine() {
@@ -415,6 +425,20 @@ void PageDatabase::load_pages(std::shared_ptr<const std::vector<CopiedPage>> pag
         std::move(completion));
     return;
   }
+  if (page_bound_ == stored_page_bound_) {
+    load_segment_pages(std::move(pages), is_redo, std::move(completion));
+    return;
+  }
+  run_write([](KeyValueStore::Batch& /*batch*/, VersionLister list_versions) { list_versions({}); },
+            [this, pages = std::move(pages), is_redo,
+             completion = std::move(completion)](Result<void> result) mutable {
+              result ? load_segment_pages(std::move(pages), is_redo, std::move(completion))
+                     : completion(std::move(result));
+            });
+}
+
+void PageDatabase::load_segment_pages(std::shared_ptr<const std::vector<CopiedPage>> pages,
+                                      bool is_redo, Completion<void> completion) {
   const auto runs = std::make_shared<VersionRuns>();
   auto fill = [runs, pages = std::move(pages)](KeyValueStore::Batch& batch) {
     *runs = list_history_runs(*pages);

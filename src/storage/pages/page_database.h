@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/page_bound.h"
 #include "runtime/event_loop.h"
 #include "storage/checkpoint.h"
 #include "storage/completions.h"
@@ -36,6 +37,12 @@ class PageDatabase {
   // Returns why the latest attempt to open has failed, or an empty string.
   [[nodiscard]] const std::string& get_open_error() const { return open_error_; }
   [[nodiscard]] const Checkpoint& get_checkpoint() const { return checkpoint_; }
+
+  // D7. A change is stored with the next write, and before any page of a later load_pages.
+  [[nodiscard]] const PageBound& get_page_bound() const { return page_bound_; }
+  void raise_page_bound(const PageBound& bound) { page_bound_.unite(bound); }
+  // Requires that the versions which restart discards have been erased.
+  void lower_page_bound(const ForcedRestart& restart);
 
   // Lets compaction collect the versions that other snapshots would read.
   void set_retained_snapshots(RetainedSnapshots retained);
@@ -113,6 +120,7 @@ class PageDatabase {
     // The runs of the bucket of kCheckpointCounterPage.
     VersionRuns counters;
     std::shared_ptr<BucketWrites> writes;
+    PageBound page_bound;
   };
 
   // Read by compaction threads.
@@ -140,6 +148,8 @@ class PageDatabase {
   // Batches are written one at a time, so that a failed one leaves no gap in their numbers.
   void run_write(BatchFiller fill, Completion<void> completion);
   void write_batch(BatchFiller fill, Completion<void> completion);
+  void load_segment_pages(std::shared_ptr<const std::vector<CopiedPage>> pages, bool is_redo,
+                          Completion<void> completion);
   void finish_rollback(Completion<std::optional<PageId>> completion);
   template <typename T, typename Query>
   void run_query(Query query, Completion<T> completion);
@@ -154,6 +164,8 @@ class PageDatabase {
   // Shared with the store's threads. Replaced whenever the store opens.
   std::shared_ptr<BucketWrites> bucket_writes_;
   Checkpoint checkpoint_;
+  PageBound page_bound_;
+  PageBound stored_page_bound_;
   bool is_open_ = false;
   std::string open_error_;
   std::uint64_t reopen_count_ = 0;

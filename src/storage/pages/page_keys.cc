@@ -26,6 +26,12 @@ LogIndex rank_checkpoint(std::string_view encoded) {
   return std::reduce(entries.indexes.begin(), entries.indexes.end());
 }
 
+// Only a rollback lowers the entries of a bound, and that raises its epoch.
+std::pair<Epoch, LogIndex> rank_page_bound(std::string_view encoded) {
+  const PageBound bound = decode_page_bound(encoded).value_or(PageBound());
+  return {bound.epoch, std::reduce(bound.entries.indexes.begin(), bound.entries.indexes.end())};
+}
+
 }  // namespace
 
 std::string make_store_key(KeyKind kind, PageId page) {
@@ -73,10 +79,15 @@ Result<Checkpoint> decode_checkpoint(std::string_view encoded) {
                     kFormatVersion);
 }
 
+Result<PageBound> decode_page_bound(std::string_view encoded) {
+  return encoded.empty() ? PageBound() : decode<PageBound>(encoded);
+}
+
 std::string merge_store_values(std::string_view key, std::span<const std::string_view> values,
                                const RetainedSnapshots& retained) {
   // Only a salvaged checkpoint is merged. Any that was ever written is true, but may be outdated.
   if (key == kCheckpointKey) return std::string(std::ranges::max(values, {}, rank_checkpoint));
+  if (key == kPageBoundKey) return std::string(std::ranges::max(values, {}, rank_page_bound));
   if (key.starts_with(static_cast<char>(KeyKind::kBucket))) return merge_buckets(values);
   return compact_histories(values, retained);
 }

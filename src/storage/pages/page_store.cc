@@ -57,6 +57,9 @@ void PageStore::checkpoint_if_due(const Snapshot& applied,
     std::swap(previous_, active_);
     floor_ = std::exchange(next_floor_, applied);
     write_start_time_ = now;
+    previous_bound_ = {applied, std::ranges::max(get_positions(checkpoint.logs)).epoch};
+  } else {
+    database_.raise_page_bound(previous_bound_);
   }
   is_writing_ = true;
   database_.write_checkpoint(previous_, checkpoint, [this](const Result<void>& result) {

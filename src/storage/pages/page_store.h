@@ -65,6 +65,8 @@ class PageStore {
   Snapshot floor_;
   Snapshot next_floor_;
 
+  // D7: covers previous_, which a retry writes with the old checkpoint.
+  PageBound previous_bound_;
   // Set until previous_ is durable.
   std::optional<MonotonicTime> write_start_time_;
   bool is_writing_ = false;

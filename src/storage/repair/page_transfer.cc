@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "storage/pages/page_history.h"
+
 namespace quorate {
 namespace {
 
@@ -87,11 +89,18 @@ void PageTransfer::handle(CopyPagesReply& reply) {
   for (; !batch_->empty() && batch_->back().page >= requested.first; batch_->pop_back()) {
     batched_bytes_ -= batch_->back().history.size();
   }
+  // D7: the source may be ahead of this node's logs.
+  PageBound bound{.epoch = context_.get_history_guard().get_boundary_epoch()};
   for (CopiedPage& page : std::exchange(reply.pages, {})) {
+    for_each_revision(page.history, [&](const PageRevision& revision) {
+      LogIndex& index = bound.entries[revision.origin.slot];
+      index = std::max(index, revision.origin.index);
+    });
     copied_bytes_ += page.history.size();
     batched_bytes_ += page.history.size();
     batch_->push_back(std::move(page));
   }
+  shared_.database.raise_page_bound(bound);
   const bool is_batch_complete = batched_bytes_ >= batch_bytes_ ||
                                  reply.last_page >= requested.last || !reply.damaged_ranges.empty();
   is_batch_complete && !batch_->empty() ? store_batch(reply) : finish_request(reply);

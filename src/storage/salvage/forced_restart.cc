@@ -247,10 +247,11 @@ Result<ForcedRestartPlan> plan_forced_restart(const Membership& membership,
                                               const ColdLogCheck& count_cold_entries) {
   ForcedRestartList list;
   ForcedRestart restart{.membership_version = membership.version, .id = id};
-  const LogPositions held = find_held_positions(disks);
+  LogPositions held = find_held_positions(disks);
   Epoch highest_epoch = std::ranges::max(held).epoch;
   for (const auto& [node, disk] : disks) {
     if (disk.forced_restarts.restarts.size() > list.restarts.size()) list = disk.forced_restarts;
+    highest_epoch = std::max(highest_epoch, disk.page_bound.epoch);
     for (const LogSummary& replica : disk.logs) {
       highest_epoch = std::max(highest_epoch, replica.promised_epoch);
     }
@@ -269,6 +270,9 @@ Result<ForcedRestartPlan> plan_forced_restart(const Membership& membership,
       restart.excluded_nodes.push_back(member.info.id);
     }
   }
+  for (const auto& [node, disk] : disks) {
+    held = disk.page_bound.raise_positions(held, restart);
+  }
   list.restarts.push_back(std::move(restart));
   return ForcedRestartPlan{std::move(list), held};
 }
@@ -280,8 +284,10 @@ bool keeps_all_entries(const ForcedRestartPlan& plan, const DiskSummaries& disks
     if (has_conflict(other_disk, slot, logs.at(slot).longest.history)) return false;
   }
   const std::vector<ForcedRestart>& restarts = other_disk.forced_restarts.restarts;
+  const ForcedRestart& restart = plan.list.restarts.back();
   return std::ranges::mismatch(restarts, plan.list.restarts).in1 == restarts.end() &&
-         !plan.list.restarts.back().discards_any_entry(other_disk.held_positions);
+         !restart.discards_any_entry(
+             other_disk.page_bound.raise_positions(other_disk.held_positions, restart));
 }
 
 }  // namespace quorate

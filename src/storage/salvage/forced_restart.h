@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/messages.h"
+#include "protocol/page_bound.h"
 #include "storage/checkpoint.h"
 
 namespace quorate {
@@ -27,6 +28,7 @@ struct DiskSummary {
   std::vector<LogSummary> logs;
   // The last entries in the WAL or the page store.
   LogPositions held_positions;
+  PageBound page_bound;
   Checkpoint checkpoint;
   ForcedRestartList forced_restarts;
 };

@@ -59,6 +59,7 @@ void PageRollback::start_step() {
 }
 
 void PageRollback::write_checkpoint() {
+  database_.lower_page_bound(restart_);
   database_.write_checkpoint(std::make_shared<RedoBuffer>(0),
                              lower_checkpoint(database_.get_checkpoint(), restart_),
                              [this](const Result<void>& result) {

@@ -171,6 +171,81 @@ TEST_F(TruncatedSalvageTest, SegmentWithoutPagesIsRefused) {
   EXPECT_THAT(salvage_volume({kSurvivor}), testing::HasSubstr("no remaining replica of segment 0"));
 }
 
+// D7
+class CopiedPagesSalvageTest : public TruncatedSalvageTest {
+ protected:
+  void adjust_options(ClusterOptions& options) override {
+    TruncatedSalvageTest::adjust_options(options);
+    options.storage.min_cold_log_bytes = 0;
+  }
+
+  // Leaves every node down. The logs of kSurvivor and kEarlyNode end at kCommitCount increments of
+  // kX, and the pages of kSurvivor have one more.
+  void copy_pages_ahead_of_the_log() {
+    run_for(2s);
+    crash({kSurvivor});
+    for (int count = 0; count < kCommitCount; ++count) {
+      commit(kWriterA, plan_increment({kX}));
+      run_for(2s);
+    }
+    const RuleId no_copies = drop<CopyPagesRequest>({kSurvivor}, kAnyNode);
+    restart({kSurvivor});
+    run_for(5s);
+    ASSERT_THAT(get_storage_status(kSurvivor).incomplete_segments,
+                testing::Not(testing::IsEmpty()));
+    // This snapshot retains the version to which the salvage returns.
+    const auto hold_snapshot = [](RecordingTransaction& /*transaction*/) -> Result<void> {
+      sleep_fiber(60s);
+      return {};
+    };
+    start(kWriterB, {.body = hold_snapshot, .is_one_shot = false});
+    run_for(10ms);
+    crash({kEarlyNode});
+    const RuleId no_entries = add_rule<Message>(
+        kAnyNode, {kSurvivor},
+        [](const Envelope& envelope) { return envelope.get_if<CopyPagesReply>() != nullptr; });
+    commit(kWriterA, plan_increment({kX}));
+    run_for(5s);
+    remove_rule(no_copies);
+    wait_until([this] { return get_storage_status(kSurvivor).incomplete_segments.empty(); });
+    run_for(5s);
+    crash(get_cluster().get_all_nodes(), CrashKind::kPowerLoss);
+    remove_rule(no_entries);
+  }
+
+  static constexpr NodeId kEarlyNode = get_storage_id(1);
+};
+
+TEST_F(CopiedPagesSalvageTest, VersionsBeyondTheLogAreErased) {
+  copy_pages_ahead_of_the_log();
+  ASSERT_EQ(salvage_volume({kSurvivor}), "");
+  run_for(5s);
+  ASSERT_EQ(get_halt_description(kSurvivor), "");
+  restart(get_cluster().get_writers());
+  wait_until_ready(get_cluster().get_writers());
+  // These take the index of the lost entry.
+  for (int count = 0; count < kCommitCount; ++count) {
+    commit(kWriterA, plan_increment({kY}));
+  }
+  EXPECT_EQ(read_from_replica(kSurvivor, kX), kCommitCount);
+  restart({kSurvivor});
+  wait_until_ready({kSurvivor});
+}
+
+TEST_F(CopiedPagesSalvageTest, ExcludedDiskWithVersionsBeyondItsLogIsFenced) {
+  copy_pages_ahead_of_the_log();
+  disable_history_checks();
+  wipe(get_other_storage({kSurvivor, kEarlyNode}));
+  const Nodes participants = get_other_storage({kSurvivor});
+  restart(participants);
+  run_for(2s);
+  ASSERT_EQ(force_restart(get_cluster(), participants), "");
+  restart({kSurvivor, kWriterA});
+  run_for(5s);
+  EXPECT_THAT(get_halt_description(kSurvivor), testing::HasSubstr("fenced: the disk holds later"));
+  wipe({kSurvivor});
+}
+
 class NineNodeSalvageTest : public TruncatedSalvageTest {
  protected:
   void adjust_options(ClusterOptions& options) override {
