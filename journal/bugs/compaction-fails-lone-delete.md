@@ -15,8 +15,8 @@ erased the same entry first.
 
 ## Fix
 
-A transaction that buffers its writes adds a marker for such a key, as a smaller one does. One that has outgrown its buffer
-writes private leaves, and still loses to a compaction of those leaves.
+A transaction that buffers its writes adds a marker for such a key, as a smaller one does. One that has outgrown its buffer or changed the
+schema writes private leaves, and still loses to a compaction of those leaves (`compaction_fails_schema_changing_delete.py`).
 
 ## Cost
 

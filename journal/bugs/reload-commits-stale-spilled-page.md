@@ -29,7 +29,8 @@ Reads, verification and backups keep failing while the page is in use, so that n
 
 ## Cost
 
-A load whose indexes exceed the cache can fetch a rewritten page a second time, 128 at once. This was not measured.
+A load whose indexes exceed the cache can fetch a rewritten page a second time, 128 at once. With a cache of 4 MB,
+90,000 rows with three random indexes took 13.5 s instead of 9.8 s, and 23.0 s instead of 17.8 s in a block (one run on a loaded machine).
 Freeing a damaged page takes two fetch timeouts, 10 s. Pages that only its invalid redo links to are not freed.
 
 ## Test

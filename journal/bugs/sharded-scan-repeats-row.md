@@ -15,7 +15,8 @@ range, whereas the entry was not. The merge then counted the markers alone. The 
 
 ## Fix
 
-`MergingCursor` applies the lower bound to logical keys, for every caller. No caller builds an upper bound that extends a key.
+`MergingCursor` applies the lower bound to logical keys, for every caller. Only the parallel ranges of a table's verification can
+end just after a key. A wrong count there makes a digest differ, and the whole index is then compared entry by entry.
 
 ## Cost
 
