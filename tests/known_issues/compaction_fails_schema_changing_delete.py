@@ -22,9 +22,10 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         for round_number in range(5):
             first.execute(INSERT.format(0, 1999))
             for first_id in range(0, 2000, 50):
-                second.execute(f"DELETE FROM events WHERE id BETWEEN {first_id} AND {first_id + 49}")
+                last_id = first_id + 49
+                second.execute(f"DELETE FROM events WHERE id BETWEEN {first_id} AND {last_id}")
                 with second.transaction():
-                    second.execute(INSERT.format(first_id, first_id + 49))
+                    second.execute(INSERT.format(first_id, last_id))
             try:
                 with second.transaction():
                     if not options.control:
