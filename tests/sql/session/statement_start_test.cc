@@ -66,7 +66,7 @@ TEST_F(StatementStartTest, ReplaySkipsPortalWithoutFetch) {
   session_.run_statements("SET quorate.on_conflict = replay");
   session_.run_statements("BEGIN; UPDATE counters SET total = total + 1");
   session_.execute_batch(
-      {ParseRequest{.sql = "SELECT * FROM add_charge()"}, BindRequest{.portal_name = "p"}});
+      {ParseRequest{.sql = "SELECT 1 LIMIT add_charge()"}, BindRequest{.portal_name = "p"}});
   EXPECT_THAT(commit_after_conflict(), has_responses("COMMIT"));
   EXPECT_THAT(session_.select_rows("TABLE charges"), has_responses());
 }
