@@ -105,8 +105,8 @@ TEST_F(CodeRoleTest, DefinerRunsNoCodeOfCallersTable) {
            "(id int, loot bigint DEFAULT setval('labels', 5))",
            "(id int, loot bigint DEFAULT nextval('labels'))",
            "(id int CHECK (get_role() <> ''))",
-           "(id int); CREATE TRIGGER loot BEFORE INSERT ON report FOR EACH ROW"
-           " WHEN (get_role() = '') EXECUTE FUNCTION keep_row()",
+           ("(id int); CREATE TRIGGER loot BEFORE INSERT ON report FOR EACH ROW"
+            " WHEN (get_role() = '') EXECUTE FUNCTION keep_row()"),
            "(id int); CREATE TRIGGER loot AFTER INSERT ON report EXECUTE FUNCTION log_role()",
        }) {
     depot_->run_statements(fmt::format("DISCARD TEMP; CREATE TEMP TABLE report {}", definition));
