@@ -23,7 +23,7 @@ dropped publication gives `42704`. A renaming adds the new name to the stored ve
 ids in those versions would have left the versions of release 0.4.0 unmatched.
 
 While a `test_decoding` slot exists, an option of the database makes every table record all its
-changes (G7). It adds no publication, so no update is refused for lack of a replica identity. Refusing
+changes. It adds no publication, so no update is refused for lack of a replica identity. Refusing
 the slot unless all tables are published would have broken the consumers of one published table. A slot
 of release 0.4.0 starts the recording at its first use, with a warning.
 
@@ -39,5 +39,5 @@ gets the earlier changes of both.
 
 ## Test
 
-`ChangeFeedTest.TestDecodingShowsEveryTableAndEvent`, `EarlierChangesFollowTheRenamingOfTheirPublication`
+`ChangeFeedTest.TestDecodingShowsEveryTableAndEvent`, `SlotCreationOutlastsTheEndOfTheRecording`, `EarlierChangesFollowTheRenamingOfTheirPublication`
 and `OldSnapshotDoesNotHideTheRenamingOfAPublication`, and both scripts in `tests/regressions`.

@@ -33,5 +33,6 @@ One more page in such a commit, and one more read for each slot. Release 0.4.0 i
 
 ## Test
 
-`ChangeFeedTest.PositionIsPartOfTheCommit`, `CommitFailsAfterItsWriterHasLostTheSlot` and
+`ChangeFeedScenario.AcquisitionSeesALaterCommittedPosition` in the simulator.
+`ChangeFeedTest.PositionIsPartOfTheCommit`, `ConflictInASavepointKeepsThePositionOnlyForACommit`, `CommitFailsAfterItsWriterHasLostTheSlot` and
 `RollbackToASavepointRestoresThePosition`, which run on the simulated cluster, and the three scripts in `tests/regressions`.

@@ -1,6 +1,6 @@
 #pragma once
 
-// G7: test_decoding needs no publication, so while it has a slot, every table records its changes.
+// test_decoding needs no publication, so while it has a slot, every table records its changes.
 // Starting and ending that are schema changes, each in an independent transaction.
 
 #include "sql/context/session_context.h"

@@ -96,7 +96,7 @@ Result<std::optional<CreatedSlot>> try_create_slot(SessionContext& context,
   bool is_appended = false;
   TRY(context.independent_runner->run_one_shot({}, [&](Transaction& transaction) -> Result<void> {
     is_appended = false;
-    // G7: the drop of another slot may have ended the recording since the snapshot.
+    // The drop of another slot may have ended the recording since the snapshot.
     if (needs_full_recording(slot) &&
         (recording == nullptr ||
          !TRY(validate_full_recording(context, transaction, recording->id)))) {

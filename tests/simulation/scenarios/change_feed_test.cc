@@ -1,4 +1,4 @@
-// The order, the batches and the slots of the change feed (G1 to G5).
+// The order, the batches and the slots of the change feed (G1 to G6).
 
 #include <gmock/gmock.h>
 
@@ -202,6 +202,30 @@ TEST_F(ChangeFeedScenario, SlotOfAnotherHistoryIsInvalid) {
   commit(kWriterA,
          plan_one_shot([&](Transaction& transaction) { return write_slot(transaction, slot); }));
   EXPECT_EQ(read_slot().invalidation, SlotInvalidation::kOtherHistory);
+}
+
+TEST_F(ChangeFeedScenario, AcquisitionSeesALaterCommittedPosition) {
+  create_slot();
+  const Lsn expected_lsn = read_slot(kWriterB).confirmed_lsn + 1;
+  // Writer B keeps its snapshot, while the commit of writer A is chosen.
+  const std::vector<RuleId> rules = {drop<ChosenEntry>(kAnyNode, {kWriterB}),
+                                     drop<FetchReply>(kAnyNode, {kWriterB}),
+                                     drop<WatchReply>(kAnyNode, {kWriterB})};
+  commit(kWriterA, plan_one_shot([&](Transaction& transaction) {
+           return write_slot_position(transaction, "slot", expected_lsn);
+         }));
+  Lsn acquired_lsn = 0;
+  const TransactionRecord& acquisition = start(
+      kWriterB, plan_one_shot([&](Transaction& transaction) -> Result<void> {
+        ReplicationSlot slot = TRY(find_slot(transaction, "slot")).value_or(ReplicationSlot());
+        acquired_lsn = slot.confirmed_lsn;
+        slot.plugin_name = "acquired";
+        return write_slot(transaction, slot);
+      }));
+  run_for(50ms);
+  remove_rules(rules);
+  EXPECT_EQ(wait_for_outcome(acquisition), Outcome::kCommitted);
+  EXPECT_EQ(acquired_lsn, expected_lsn);
 }
 
 }  // namespace

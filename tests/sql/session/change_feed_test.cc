@@ -192,6 +192,18 @@ TEST_F(ChangeFeedTest, TestDecodingShowsEveryTableAndEvent) {
                                            "table public.new: INSERT: id[integer]:4", "COMMIT"));
 }
 
+TEST_F(ChangeFeedTest, SlotCreationOutlastsTheEndOfTheRecording) {
+  session_.run_statements("CREATE TABLE other (id int)");
+  // The first commit is the barrier.
+  run_before_commit([&] { peer_.run_statements("SELECT pg_drop_replication_slot('slot')"); },
+                    /*skipped_count=*/1);
+  session_.run_statements("SELECT pg_create_logical_replication_slot('new', 'test_decoding')");
+  session_.run_statements("INSERT INTO other VALUES (1)");
+  EXPECT_THAT(
+      session_.select_rows("SELECT count(*) FROM pg_logical_slot_get_changes('new', NULL, NULL)"),
+      has_responses("3"));
+}
+
 TEST_F(ChangeFeedTest, EarlierChangesFollowTheRenamingOfTheirPublication) {
   session_.run_statements("SELECT pg_create_logical_replication_slot('binary', 'pgoutput')");
   for (const char* sql : {"INSERT INTO t VALUES (1)", "ALTER TABLE t ADD note text",
