@@ -30,7 +30,8 @@ def run_case(cluster, name, is_control):
     process_id = cluster.get_nodes()["writer-1"]["pid"]
     first = cluster.open_connection(0)
     first.execute("SET statement_timeout = '3s'")
-    first.pgconn.send_query(f"ALTER TABLE parcels ADD CONSTRAINT {name} {DEFINITIONS[name]}".encode())
+    first.pgconn.send_query(
+        f"ALTER TABLE parcels ADD CONSTRAINT {name} {DEFINITIONS[name]}".encode())
     deadline = time.monotonic() + 10
     while not get_validation_state(second, name) and time.monotonic() < deadline:
         pass
@@ -66,7 +67,8 @@ def reproduce_bug(options):
         failures = [run_case(cluster, name, options.control) for name in DEFINITIONS]
         if any(failures):
             raise BugFound(
-                "expected the constraint to stay after the acknowledged VALIDATE CONSTRAINT; actual: "
+                "expected the constraint to stay after the acknowledged VALIDATE CONSTRAINT;"
+                " actual: "
                 + "; ".join(filter(None, failures))
             )
 

@@ -57,7 +57,8 @@ def check_migration(cluster: Cluster, messages: list[str], insert: str) -> None:
             finished.set()
         for client in clients:
             client.result()
-        ids = connection.execute("SELECT id FROM parcels GROUP BY id HAVING count(*) > 1").fetchall()
+        query = "SELECT id FROM parcels GROUP BY id HAVING count(*) > 1"
+        ids = connection.execute(query).fetchall()
     if ids:
         raise BugFound(f"{messages} beside {insert}: expected unique ids, got duplicates {ids}")
 

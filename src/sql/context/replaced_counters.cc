@@ -59,10 +59,6 @@ Result<void> lock_guard(Transaction& transaction) {
 
 }  // namespace
 
-Result<void> record_rewound_counters(SessionContext& context) {
-  return context.sequences.get_replaced_counters().prepare_commit();
-}
-
 Result<void> ReplacedCounters::mark_changed_sequences() {
   std::vector<const SequenceSchema*> sequences =
       context_.transaction_state.execution.snapshot_catalog->get_shared_part()

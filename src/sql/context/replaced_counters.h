@@ -122,9 +122,4 @@ class ReplacedCounters {
   MonotonicTime wait_start_time_;
 };
 
-Result<void> record_rewound_counters(SessionContext& context);
-inline Result<void> check_replaced_counters(SessionContext& /*context*/) {
-  return {};
-}
-
 }  // namespace quorate

@@ -394,8 +394,10 @@ TEST_F(SequenceCacheTest, NewCounterRepeatsNoValueInItsOwnTransaction) {
 }
 
 TEST_F(OutdatedRangeTest, BackwardSetvalUnderALockTakesEffectWithItsCommit) {
-  for (const char* lock : {"LOCK orders", "LOCK orders IN SHARE MODE", "TRUNCATE orders",
-                           "ALTER TABLE orders ALTER id DROP NOT NULL, ALTER id SET NOT NULL"}) {
+  session_.run_statements("CREATE TABLE unrelated ()");
+  for (const char* lock :
+       {"LOCK orders", "LOCK orders IN SHARE MODE", "LOCK unrelated IN SHARE MODE",
+        "TRUNCATE orders", "ALTER TABLE orders ALTER id DROP NOT NULL, ALTER id SET NOT NULL"}) {
     for (const auto& [end, next_value] : {std::pair("ROLLBACK", "101"), {"COMMIT", "22"}}) {
       SCOPED_TRACE(fmt::format("{}; {}", lock, end));
       loop_.run_on_fiber([&] {
