@@ -405,6 +405,13 @@ Result<void> drop_objects(CatalogEditor& editor, const ast::DropObjects& stateme
       relations.push_back(*relation);
     }
   }
+  for (const Relation& relation : relations) {
+    const auto* table = get_relation_as<TableSchema>(relation);
+    if (table == nullptr) continue;
+    for (const TableSchema* member : list_table_hierarchy(editor.get_catalog(), *table)) {
+      targets.insert(member->id);
+    }
+  }
   ObjectDropper dropper(editor, statement.cascades, std::move(targets));
   for (const Relation& relation : relations) {
     const auto* index = std::get_if<IndexReference>(&relation);

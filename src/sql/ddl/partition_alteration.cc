@@ -133,6 +133,20 @@ class HierarchyAlteration {
     return apply_to_table();
   }
 
+  // Also completes the inheriting foreign keys that are validated, but not yet propagated.
+  Result<void> operator()(const ast::ValidateConstraint& action) {
+    TRY(apply_to_table());
+    std::set key_ids{find_constraint(table_, action.name)};
+    for (const TableSchema* member : std::span(members_).subspan(1)) {
+      for (const ForeignKey& key : member->foreign_keys) {
+        if (!key_ids.contains(key.inherited_id)) continue;
+        key_ids.insert(key.id);
+        if (!key.is_propagated) TRY(apply_action_(member->id, ast::ValidateConstraint{key.name}));
+      }
+    }
+    return {};
+  }
+
   Result<void> operator()(const ast::RenameConstraint& action) {
     const auto check = std::ranges::find(table_.checks, action.old_name, &CheckConstraint::name);
     if (check != table_.checks.end()) TRY(check_not_inherited(table_, check->id, "rename"));

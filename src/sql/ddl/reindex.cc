@@ -135,6 +135,7 @@ Result<ObjectId> add_index_copy(CatalogEditor& editor, TableSchema table, Object
   copy.name = editor.generate_name({.id = table.id, .name = copy.name}, "", "ccnew");
   if (copy.is_constraint()) copy.kind = IndexKind::kUnique;
   copy.tree = TRY(editor.get_transaction().create_tree());
+  copy.inherited_id = 0;
   copy.is_maintained = copy.is_readable = false;
   table.indexes.push_back(std::move(copy));
   TRY(editor.put_object(std::move(table)));

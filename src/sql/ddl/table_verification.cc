@@ -5,6 +5,7 @@
 
 #include "base/mutex.h"
 #include "sql/binder/index_time_zones.h"
+#include "sql/catalog/partitions.h"
 #include "sql/ddl/index_digest.h"
 #include "sql/ddl/scan_plan.h"
 #include "sql/ddl/stored_expression.h"
@@ -449,10 +450,11 @@ Result<Value> verify_tables(StatementContext& context, std::span<const Value> ar
   std::vector<const TableSchema*> tables = catalog.list_objects<TableSchema>();
   if (!arguments.empty()) {
     const auto id = static_cast<ObjectId>(arguments[0].get_integer());
-    tables = {catalog.find_object<TableSchema>(id)};
-    if (tables.front() == nullptr) {
+    const auto* table = catalog.find_object<TableSchema>(id);
+    if (table == nullptr) {
       return make_error(ErrorCode::kWrongObjectType, "relation {} is not a stored table", id);
     }
+    tables = list_table_hierarchy(catalog, *table);
   }
   std::vector<Value> lines;
   for (const TableSchema* table : tables) {

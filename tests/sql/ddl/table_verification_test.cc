@@ -143,6 +143,15 @@ TEST_F(TableVerificationTest, FindsUniqueEntriesThatLeadToOtherRows) {
           R"(table "t": index "t_code_key" lacks the entries of rows (count: 2, first: Key (id)=(2)))"));
 }
 
+TEST_F(TableVerificationTest, PartitionedTableIncludesItsPartitions) {
+  run_unchecked("UPDATE t SET weight = -1 WHERE id = 1");
+  session_.run_statements(
+      "CREATE TABLE all_rows (LIKE t) PARTITION BY LIST (id);"
+      "ALTER TABLE all_rows ATTACH PARTITION t DEFAULT");
+  ASSERT_THAT(list_problems(), testing::Not(IsEmpty()));
+  EXPECT_EQ(peer_.select_rows("SELECT unnest(quorate_verify_table('all_rows'))"), list_problems());
+}
+
 TEST_F(TableVerificationTest, FindsViolatedConstraints) {
   run_unchecked("INSERT INTO t VALUES (0, 1, 404, NULL), (4, NULL, NULL, 0)");
   EXPECT_THAT(

@@ -41,3 +41,6 @@ SELECT (SELECT routes.tableoid::regclass::text FROM stops) FROM routes;
 -- unsupported
 SELECT (SELECT tableoid FROM stops) FROM routes;
 SELECT (SELECT tableoid FROM routes_1) FROM pg_class;
+
+-- The partitions of a later table are targets of the same DROP.
+DROP TABLE depots, scans;
