@@ -105,13 +105,22 @@ Result<void> trace_named_objects(StatementState& state, TypeId type, const Value
   return {};
 }
 
+int get_time_precision_rank(TypeId type) {
+  if (type == TypeId::kTimestampTz) return 3;
+  if (type == TypeId::kTimestamp) return 2;
+  return type == TypeId::kDate ? 1 : 0;
+}
+
 Result<void> trace_literal(StatementState& state, int position, Type type, const Value& value,
                            bool depends_on_session) {
   if (state.trace == nullptr || value.is_null()) return {};
   const std::size_t object_count = state.trace->named_objects.size();
   TRY(trace_named_objects(state, type.id, value));
   if (state.current_view != nullptr || position == 0) return {};
-  BindingTrace::Literal& literal = state.trace->literals[position] = {.type = type.get_base_type()};
+  BindingTrace::Literal& literal = state.trace->literals[position];
+  // BETWEEN and IN can read one literal in several types. The text of the most precise serves all.
+  if (get_time_precision_rank(literal.type.id) > get_time_precision_rank(type.id)) return {};
+  literal = {.type = type.get_base_type()};
   if (type.id == TypeId::kRegclass) literal.relation_id = value.get_integer();
   if (type.id == TypeId::kRegtype) literal.named_type = static_cast<TypeId>(value.get_integer());
   const bool depends_on_search_path =

@@ -47,5 +47,12 @@ CREATE TABLE periods (starts_at timestamp, ends_on date, zoned timestamptz, labe
   CHECK (('a ', 1) IN ((code, 1), (label, 1))));
 CREATE FUNCTION skip_period() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
 CREATE TRIGGER skip_noon BEFORE INSERT ON periods FOR EACH ROW WHEN ('2026-03-01 10:00' IN (NEW.starts_at, NEW.ends_on)) EXECUTE FUNCTION skip_period();
+SET TimeZone = 'Asia/Tokyo';
+CREATE VIEW current_periods AS SELECT label, '2026-03-01 12:00' BETWEEN starts_at AND ends_on AS is_current, '2026-03-01 12:00' IN (zoned, starts_at) AS is_noon FROM periods;
+RESET TimeZone;
 INSERT INTO periods VALUES ('2026-03-01 09:00', '2026-03-31', '2026-03-01 03:00Z', 'b', 'a'), ('2026-03-01 10:00', '2026-03-31', NULL, 'c', 'a');
-SELECT label FROM periods;
+TABLE current_periods;
+
+-- unsupported
+CREATE VIEW mixed_periods AS SELECT 'today' IN (label, ends_on) FROM periods;
+CREATE VIEW mixed_periods AS SELECT 'today' IN (ends_on, label) FROM periods;
