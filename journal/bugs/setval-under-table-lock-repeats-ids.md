@@ -18,6 +18,8 @@ A `setval` that moves the counter back, in a transaction that has changed the se
 The commit adopts it as it does that of a `RESTART`, and so conflicts with the inserts. The old counter gets a new generation at once, which discards
 the cached ranges. So the sequence is beyond the position after a rollback too.
 
+A first attempt still fails at the `setval` if it can already see a rival. A retry continues to its commit, because only a loss there reserves the table.
+
 Rejected: aborting the open inserts at the `setval`, which misses those that follow it, and a `setval` after the commit, which misses those in between.
 
 ## Cost

@@ -104,7 +104,7 @@ Result<void> ReplacedCounters::store_marker(Transaction& transaction,
   TRY(erase_rival_marker(transaction, parameters, {}));
   Markers& markers = get_markers();
   Marker marker{.owner_id = markers.owner_id};
-  if (context_.is_one_shot() || markers.creation_time < retry_deadline_) {
+  if (context_.is_one_shot() || markers.is_retry) {
     marker.timeout_ms = choose_timeout() / 1ms;
     markers.awaited_keys.insert(parameters.counter_key);
   }
@@ -115,8 +115,10 @@ ReplacedCounters::Markers& ReplacedCounters::get_markers() {
   if (markers_) return *markers_;
   const UniqueId id = context_.generate_unique_id();
   const MonotonicTime now = context_.shared.loop.get_time();
-  if (now >= retry_deadline_.value_or(now)) lost_duration_ = {};
-  return markers_.emplace(Markers{.owner_id = {id.begin(), id.end()}, .creation_time = now});
+  const bool is_retry = now < retry_deadline_.value_or(now);
+  if (!is_retry) lost_duration_ = {};
+  return markers_.emplace(
+      Markers{.owner_id = {id.begin(), id.end()}, .creation_time = now, .is_retry = is_retry});
 }
 
 Duration ReplacedCounters::choose_timeout() const {
@@ -172,6 +174,7 @@ Result<bool> ReplacedCounters::has_unblocked_rival(Transaction& newest,
       !TRY(has_own_marker(newest, parameters.counter_key))) {
     return true;
   }
+  if (get_markers().is_retry) return false;
   const SequenceCounter old_counter =
       TRY(read_counter(*context_.transaction, parameters, ReadMode::kUntracked));
   if (!is_own_counter && TRY(read_counter(newest, parameters)) != old_counter) return true;
@@ -319,7 +322,9 @@ Result<void> ReplacedCounters::run_counter_change(
 
 void ReplacedCounters::rewind_transaction() {
   execution_ = {};
-  if (markers_) lost_duration_ = context_.shared.loop.get_time() - markers_->creation_time;
+  if (!markers_) return;
+  markers_->is_retry = true;
+  lost_duration_ = context_.shared.loop.get_time() - markers_->creation_time;
 }
 
 void ReplacedCounters::end_transaction() {

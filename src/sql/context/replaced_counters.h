@@ -62,7 +62,8 @@ class ReplacedCounters {
 
   // Returns whether another session may have taken a value of sequence where PostgreSQL would have
   // blocked it: after this transaction's change of the sequence, or of a table that uses it.
-  // is_own_counter says that this session has stored the counter.
+  // is_own_counter says that this session has stored the counter. A retry leaves the inserts to its
+  // commit, whose loss reserves their table.
   Result<bool> has_unblocked_rival(Transaction& newest, const SequenceSchema& sequence,
                                    const SequenceParameters& parameters, bool is_own_counter);
 
@@ -96,6 +97,8 @@ class ReplacedCounters {
   struct Markers {
     std::string owner_id;
     MonotonicTime creation_time;
+    // An earlier attempt or execution has lost.
+    bool is_retry = false;
     // The keys of the counters whose markers have a timeout.
     std::set<std::string> awaited_keys{};
     // That of the catalog on which the last sealed execution is based.

@@ -290,9 +290,23 @@ TEST_F(OutdatedRangeTest, MigrationDoesNotMoveBehindAnInsertThatPostgresWouldBlo
     insert_orders(session_, 1);
     EXPECT_THAT(peer_.execute_query(last_statement), has_responses("ERROR 40001")) << change;
     peer_.run_statements("ROLLBACK");
+    // The next migration is no retry.
+    loop_.advance(2 * kRetryWindow);
   }
   peer_.run_statements("BEGIN; ALTER SEQUENCE ids MAXVALUE 9999; SELECT setval('ids', 99)");
   peer_.run_statements("SELECT setval('ids', max(id)) FROM orders; COMMIT");
+}
+
+TEST_F(OutdatedRangeTest, RetryOfAMigrationLosesToAnInsertOnlyAtItsCommit) {
+  for (const std::string_view response : {"ERROR 40001", "SELECT 1"}) {
+    peer_.execute_query("ROLLBACK");
+    peer_.run_statements("BEGIN ISOLATION LEVEL REPEATABLE READ; ALTER TABLE orders ADD note text");
+    insert_orders(session_, 1);
+    EXPECT_EQ(peer_.execute_query("SELECT setval('ids', max(id) - 9) FROM orders").back(),
+              response);
+  }
+  EXPECT_THAT(peer_.execute_query("COMMIT"), has_responses("ERROR 40001"));
+  EXPECT_THAT(generate_values(peer_, 1), has_responses("15"));
 }
 
 TEST_F(OutdatedRangeTest, ResetAfterAReadOfATableIsAccepted) {
