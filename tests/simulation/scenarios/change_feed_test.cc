@@ -207,23 +207,20 @@ TEST_F(ChangeFeedScenario, SlotOfAnotherHistoryIsInvalid) {
 TEST_F(ChangeFeedScenario, AcquisitionSeesALaterCommittedPosition) {
   create_slot();
   const Lsn expected_lsn = read_slot(kWriterB).confirmed_lsn + 1;
-  // Writer B keeps its snapshot, while the commit of writer A is chosen.
-  const std::vector<RuleId> rules = {drop<ChosenEntry>(kAnyNode, {kWriterB}),
-                                     drop<FetchReply>(kAnyNode, {kWriterB}),
-                                     drop<WatchReply>(kAnyNode, {kWriterB})};
+  Lsn acquired_lsn = 0;
+  TransactionPlan plan = plan_one_shot([&](Transaction& transaction) -> Result<void> {
+    ReplicationSlot slot = TRY(find_slot(transaction, "slot")).value_or(ReplicationSlot());
+    acquired_lsn = slot.confirmed_lsn;
+    sleep_fiber(100ms);
+    slot.plugin_name = "acquired";
+    return write_slot(transaction, slot);
+  });
+  plan.options = {.is_strong = true};
+  const TransactionRecord& acquisition = start(kWriterB, plan);
+  wait_until([&] { return acquired_lsn != 0; });
   commit(kWriterA, plan_one_shot([&](Transaction& transaction) {
            return write_slot_position(transaction, "slot", expected_lsn);
          }));
-  Lsn acquired_lsn = 0;
-  const TransactionRecord& acquisition = start(
-      kWriterB, plan_one_shot([&](Transaction& transaction) -> Result<void> {
-        ReplicationSlot slot = TRY(find_slot(transaction, "slot")).value_or(ReplicationSlot());
-        acquired_lsn = slot.confirmed_lsn;
-        slot.plugin_name = "acquired";
-        return write_slot(transaction, slot);
-      }));
-  run_for(50ms);
-  remove_rules(rules);
   EXPECT_EQ(wait_for_outcome(acquisition), Outcome::kCommitted);
   EXPECT_EQ(acquired_lsn, expected_lsn);
 }

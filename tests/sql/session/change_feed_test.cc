@@ -194,9 +194,7 @@ TEST_F(ChangeFeedTest, TestDecodingShowsEveryTableAndEvent) {
 
 TEST_F(ChangeFeedTest, SlotCreationOutlastsTheEndOfTheRecording) {
   session_.run_statements("CREATE TABLE other (id int)");
-  // The first commit is the barrier.
-  run_before_commit([&] { peer_.run_statements("SELECT pg_drop_replication_slot('slot')"); },
-                    /*skipped_count=*/1);
+  run_before_commit([&] { peer_.run_statements("SELECT pg_drop_replication_slot('slot')"); });
   session_.run_statements("SELECT pg_create_logical_replication_slot('new', 'test_decoding')");
   session_.run_statements("INSERT INTO other VALUES (1)");
   EXPECT_THAT(
