@@ -17,7 +17,8 @@ Stored settings had no size limit.
 ## Fix
 
 Parsing counts the entries that it searches, and fails beyond 200,000,000. A limit on declarations alone would miss aliases and many uses of few variables, and one on time would make
-the validity of a function depend on the load. Line numbers come from a binary search.
+the validity of a function depend on the load. Line numbers come from a binary search, and a handler has at most 10,000 conditions, which the grammar appends in quadratic time.
+A new overload lists the dependencies of the catalog once, instead of once for each other overload.
 A definition has at most 256 `SET` clauses, a column definition list 1,664 entries, and a stored setting 64 KiB. `MERGE` has at most 100 `WHEN` clauses.
 Yields in its binder and operator were tried first, but the write queue of each clause also visits all others: 60,000 clauses still stalled the thread for 65 s.
 

@@ -1,6 +1,7 @@
 #include "sql/ddl/routines.h"
 
 #include <algorithm>
+#include <set>
 
 #include "sql/binder/binder.h"
 #include "sql/ddl/dependencies.h"
@@ -164,13 +165,20 @@ Result<void> check_replacement(const RoutineSchema& old, const RoutineSchema& ro
       "first");
 }
 
-// Returns whether stored SQL, which is resolved at each use, calls routine by name.
-Result<bool> is_named_by_stored_sql(StatementContext& context, const RoutineSchema& routine) {
-  if (routine.kind == RoutineKind::kTriggerFunction) return false;
-  for (const Dependency& dependency : TRY(list_dependents(*context.catalog, routine.id))) {
-    if (TRY(is_exact_dependency(context, dependency))) return true;
+// Returns whether stored SQL, which is resolved at each use, calls one of routine_ids by name.
+Result<bool> is_named_by_stored_sql(StatementContext& context,
+                                    const std::set<ObjectId>& routine_ids) {
+  if (routine_ids.empty()) return false;
+  for (const Dependency& dependency : TRY(list_dependencies(*context.catalog))) {
+    if (routine_ids.contains(dependency.referenced_id) &&
+        TRY(is_exact_dependency(context, dependency)))
+      return true;
   }
-  return !list_dependent_views(*context.catalog, routine.id).empty();
+  return std::ranges::any_of(
+      context.catalog->list_objects<ViewSchema>(), [&](const ViewSchema* view) {
+        return std::ranges::any_of(view->dependencies,
+                                   [&](ObjectId id) { return routine_ids.contains(id); });
+      });
 }
 
 const RoutineSchema* find_same_signature(const Catalog& catalog, ObjectId namespace_id,
@@ -193,6 +201,7 @@ Failure make_duplicate_error(const RoutineSchema& routine) {
 Result<void> check_no_captured_call(StatementContext& context, ObjectId namespace_id,
                                     const RoutineSchema& routine, const RoutineSchema* old) {
   const Catalog& catalog = *context.catalog;
+  std::set<ObjectId> rival_ids;
   for (const RoutineSchema* other :
        catalog.list_routines(catalog.get_namespace_name(namespace_id), routine.name)) {
     bool competes = false;
@@ -200,7 +209,9 @@ Result<void> check_no_captured_call(StatementContext& context, ObjectId namespac
       competes |= routine.accepts_argument_count(count) && other->accepts_argument_count(count) &&
                   (old == nullptr || !old->accepts_argument_count(count));
     }
-    if (!competes || !TRY(is_named_by_stored_sql(context, *other))) continue;
+    if (competes && other->kind != RoutineKind::kTriggerFunction) rival_ids.insert(other->id);
+  }
+  if (TRY(is_named_by_stored_sql(context, rival_ids))) {
     return make_error(ErrorCode::kFeatureNotSupported,
                       "overloading {} with as many arguments is not supported while a view, "
                       "default or constraint calls it",
@@ -284,7 +295,8 @@ Result<void> alter_routine(CatalogEditor& editor, const ast::AlterRoutine& state
     if (find_same_signature(catalog, namespace_id, routine) != nullptr)
       return make_duplicate_error(routine);
     TRY(check_no_captured_call(editor.get_context(), namespace_id, routine, nullptr));
-    if (TRY(is_named_by_stored_sql(editor.get_context(), routine))) {
+    if (routine.kind != RoutineKind::kTriggerFunction &&
+        TRY(is_named_by_stored_sql(editor.get_context(), {routine.id}))) {
       return make_error(
           ErrorCode::kFeatureNotSupported,
           "renaming a function that a view, default or constraint calls is not supported");

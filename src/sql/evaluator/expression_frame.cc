@@ -11,7 +11,7 @@ Result<Value> ExpressionFrame::evaluate_subquery(const plan::SubqueryReference& 
 }
 
 Result<void> ExpressionFrame::count_allocated_value(const Value& value) {
-  TRY(large_values_.track_value(value));
+  TRY(large_values_.track_value(value, *context->statement));
   return count_row_bytes(value.get_string_heap_size());
 }
 

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <vector>
 
+#include "sql/catalog/statement_frame.h"
 #include "sql/spill/memory_account.h"
 
 namespace quorate::executor {
@@ -15,23 +16,29 @@ class LargeValues {
   explicit LargeValues(const MemoryLimits& limits) : memory_(limits) {}
 
   // Takes a value that was just computed or read. It counts until its last copy is destroyed.
-  Result<void> track_value(const Value& value) {
-    return value.has_copies() || value.get_heap_size() < kMinTrackedBytes ? Result<void>()
-                                                                          : add_value(value);
+  // Smaller values count in a deeply nested statement, because each level can hold many.
+  Result<void> track_value(const Value& value, const StatementFrame& statement) {
+    const std::size_t byte_count = value.has_copies() ? 0 : value.get_heap_size();
+    return byte_count < kMinNestedBytes ? Result<void>() : add_value(value, byte_count, statement);
   }
 
   void clear() {
     values_.clear();
+    next_sweep_count_ = 0;
     memory_.release_all();
   }
 
  private:
   static constexpr std::size_t kMinTrackedBytes = std::size_t{64} << 10U;
+  static constexpr std::size_t kMinNestedBytes = 256;
 
-  Result<void> add_value(const Value& value);
+  Result<void> add_value(const Value& value, std::size_t byte_count,
+                         const StatementFrame& statement);
 
   MemoryAccount memory_;
   std::vector<Value> values_;
+  // The size of values_ at which even a small value starts a search for unused ones.
+  std::size_t next_sweep_count_ = 0;
 };
 
 }  // namespace quorate::executor

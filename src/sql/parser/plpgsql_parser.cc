@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 #include <dlfcn.h>
 
+#include <algorithm>
 #include <csetjmp>
 
 #include "runtime/background.h"
@@ -119,8 +120,26 @@ void compile_function(const char* text, const Signature& signature, PLpgSQL_func
   function.ndatums = library_datum_count;
 }
 
+// The grammar takes quadratic time for the conditions of one handler, which only OR separates.
+Result<void> check_condition_lists(std::string_view text) {
+  constexpr std::size_t kMaxConditionCount = 10'000;
+  constexpr std::string_view kTerminators = ";(=<>,";
+  for (std::size_t count = 0; !text.empty();) {
+    if (kTerminators.find(text.front()) != std::string_view::npos) count = 0;
+    const std::string word(text.begin(), std::ranges::find_if_not(text, is_name_character));
+    if (normalize_word(word) == "or" && ++count == kMaxConditionCount) {
+      return make_error(ErrorCode::kStatementTooComplex,
+                        "a PL/pgSQL program can join at most {} plain names with OR",
+                        kMaxConditionCount);
+    }
+    text.remove_prefix(std::max<std::size_t>(word.size(), 1));
+  }
+  return {};
+}
+
 Result<Program> parse_on_current_thread(std::string_view text, const Signature& signature) {
   const PreprocessedText preprocessed = TRY(preprocess_text(text));
+  TRY(check_condition_lists(preprocessed.text));
   ParserLookups lookups(
       preprocessed.text);  // NOLINT(misc-const-correctness): the library changes it.
   PLpgSQL_function function{};

@@ -456,7 +456,8 @@ class Interpreter {
       has_located_error_ = handled_error_ != nullptr;
       return Failure(Error(*TRY(get_handled_error())));
     }
-    ErrorFields report = TRY(build_report(raise, sql_));
+    MemoryAccount memory = variables_.create_memory_account();
+    ErrorFields report = TRY(build_report(raise, sql_, memory));
     if (raise.level == Raise::Level::kException) return Failure(Error(std::move(report)));
     // The client has received the notices of the first execution.
     if (context_.transaction_state.execution.kind == ExecutionKind::kReplay) return nullptr;

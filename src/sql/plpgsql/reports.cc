@@ -28,7 +28,7 @@ std::string& select_text_field(ErrorFields& report, ReportField field) {
 
 // The grammar has checked that there is one argument for each placeholder.
 Result<std::string> format_message(std::string_view format, std::span<const Sql> arguments,
-                                   SqlRunner& sql) {
+                                   SqlRunner& sql, MemoryAccount& memory) {
   std::string message;
   for (; !format.empty(); format.remove_prefix(1)) {
     if (format.front() != '%' || format.starts_with("%%")) {
@@ -36,7 +36,9 @@ Result<std::string> format_message(std::string_view format, std::span<const Sql>
       message += format.front();
       continue;
     }
-    message += TRY(sql.evaluate_text(arguments.front())).value_or("<NULL>");
+    const std::string text = TRY(sql.evaluate_text(arguments.front())).value_or("<NULL>");
+    TRY(memory.add_bytes(text.size()));
+    message += text;
     arguments = arguments.subspan(1);
     if (message.size() > kMaxRowValueBytes) {
       return make_error(ErrorCode::kProgramLimitExceeded, "the message of RAISE exceeds {} bytes",
@@ -53,18 +55,19 @@ ErrorCode get_default_code(Raise::Level level) {
 
 }  // namespace
 
-Result<ErrorFields> build_report(const Raise& raise, SqlRunner& sql) {
+Result<ErrorFields> build_report(const Raise& raise, SqlRunner& sql, MemoryAccount& memory) {
   ErrorFields report{.code = raise.code};
   std::string condition_name = raise.condition_name;
   std::set<ReportField> fields;
   if (!condition_name.empty()) fields.insert(ReportField::kCode);
   if (raise.format) {
     fields.insert(ReportField::kMessage);
-    report.message = TRY(format_message(*raise.format, raise.arguments, sql));
+    report.message = TRY(format_message(*raise.format, raise.arguments, sql, memory));
   }
   for (const Raise::Option& option : raise.options) {
     std::optional<std::string> text = TRY(sql.evaluate_text(option.value));
     if (!text) return make_error(ErrorCode::kNullValueNotAllowed, "an option of RAISE is NULL");
+    TRY(memory.add_bytes(text->size()));
     if (!fields.insert(option.field).second) {
       return make_error(ErrorCode::kSyntaxError, "an option of RAISE is specified twice");
     }

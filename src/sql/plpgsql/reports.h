@@ -15,7 +15,8 @@ inline constexpr ErrorCode kNoDataFound{pack_sqlstate("P0002")};
 inline constexpr ErrorCode kTooManyRows{pack_sqlstate("P0003")};
 inline constexpr ErrorCode kAssertFailure{pack_sqlstate("P0004")};
 
-Result<ErrorFields> build_report(const Raise& raise, SqlRunner& sql);
+// Counts each text in memory, because a later argument can call a routine.
+Result<ErrorFields> build_report(const Raise& raise, SqlRunner& sql, MemoryAccount& memory);
 
 // Requires a field other than kRowCount.
 [[nodiscard]] std::string get_report_field(ErrorFields report, ReportField field);

@@ -46,6 +46,14 @@ TEST_F(RoutineLimitsTest, AllLevelsShareOneMemoryLimit) {
   }
 }
 
+TEST_F(RoutineLimitsTest, ArgumentsOfRaiseCountWhileALaterOneRuns) {
+  EXPECT_EQ(
+      run_recursion(
+          "BEGIN IF n > 0 THEN RAISE DEBUG '% %', argument, descend(n - 1, argument); END IF; END")
+          .sqlstate,
+      "53200");
+}
+
 TEST_F(RoutineLimitsTest, SharedArgumentCountsOnce) {
   EXPECT_EQ(run_recursion("DECLARE copy text := argument; BEGIN {} END").error_message, "");
 }
@@ -83,6 +91,11 @@ TEST_F(RoutineLimitsTest, ListsAreLimited) {
   };
   EXPECT_EQ(merge_row(100).error_message, "");
   EXPECT_EQ(merge_row(101).sqlstate, "54001");
+  EXPECT_EQ(database_
+                .execute(fmt::format("DO $$BEGIN EXCEPTION WHEN {} others THEN END$$",
+                                     repeat_pattern("others OR ", 10'000)))
+                .sqlstate,
+            "54001");
   EXPECT_EQ(declare_variables(5000).error_message, "");
   EXPECT_EQ(declare_variables(25'000).sqlstate, "54001");
   EXPECT_EQ(
