@@ -52,6 +52,9 @@ class ExpressionFrame {
     return value.is_shared() ? count_allocated_value(value) : Result<void>();
   }
 
+  // For a frame that stays between evaluations. The caller must count what it keeps of the result.
+  void release_large_values() { large_values_.clear(); }
+
   StatementContext* context = nullptr;
   MemoryLimits memory_limits;
   std::vector<Value> slots;

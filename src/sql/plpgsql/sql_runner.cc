@@ -119,7 +119,10 @@ Result<TypedValue> SqlRunner::evaluate_value(const Sql& expression) {
     if (std::exchange(frame_.context, &context_) == nullptr)
       frame_.memory_limits = context_.get_memory_limits(MemoryUse::kQuery);
     const Type type = bound->plan->plan->columns.front().type;
-    return TypedValue{TRY(evaluate_expression(frame_, *plain)), type};
+    Result<Value> value = evaluate_expression(frame_, *plain);
+    // A handler can catch the error of the memory limit and then recurse, so nothing may remain.
+    frame_.release_large_values();
+    return TypedValue{TRY(std::move(value)), type};
   }
   Value value;
   std::size_t row_count = 0;

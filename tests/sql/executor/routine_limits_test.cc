@@ -36,7 +36,7 @@ TEST_F(RoutineLimitsTest, AllLevelsShareOneMemoryLimit) {
   for (const char* body : {
            "DECLARE copy text; BEGIN SELECT argument || n INTO copy; {} END",
            "DECLARE items int[] := ARRAY[1]; BEGIN items[700000] := 1; {} END",
-           "BEGIN RAISE USING DETAIL = argument; EXCEPTION WHEN others THEN {} END",
+           "BEGIN RAISE USING DETAIL = argument; EXCEPTION WHEN raise_exception THEN {} END",
            "DECLARE item text; BEGIN FOREACH item IN ARRAY (SELECT ARRAY['', argument || n]) LOOP "
            "{} EXIT; END LOOP; END",
            "BEGIN EXECUTE 'SELECT descend($1, $2), 1 IN (' || repeat('1,', 100000) || '1)' USING n "
