@@ -300,8 +300,10 @@ class Interpreter {
     const std::optional<TypeId> element_type = get_type_info(array.type.id).element_type;
     if (!element_type) return make_error(ErrorCode::kDatatypeMismatch, "FOREACH requires an array");
     const Type type{*element_type};
-    MemoryAccount memory = variables_.create_memory_account();
-    if (!array.value.has_copies()) TRY(memory.add_bytes(array.value.get_heap_size()));
+    // The body can replace the variable that has the array.
+    const std::shared_ptr<RoutineMemory> memory = RoutineMemory::get_instance(context_);
+    TRY(memory->add_value(array.value));
+    const absl::Cleanup release_array = [&] { memory->release_value(array.value); };
     return run_iterations(loop, [&](std::size_t count) -> Result<bool> {
       if (count == array.value.get_array().size()) return false;
       TRY(variables_.assign_value(source.target, {array.value.get_array()[count], type}));
