@@ -27,6 +27,9 @@ changes. It adds no publication, so no update is refused for lack of a replica i
 the slot unless all tables are published would have broken the consumers of one published table. A slot
 of release 0.4.0 starts the recording at its first use, with a warning.
 
+At first, the drop of a slot ended the recording at once. That failed the dropping transaction, which
+may have copied the last changes, so the recording now ends after it (`TransactionThatDropsItsSlotKeepsTheLastChanges`).
+
 ## Cost
 
 Beside a `test_decoding` slot, each commit costs as much as one on a published table. Creating the

@@ -157,10 +157,16 @@ Result<void> drop_slot(SessionContext& context, const std::string& name, bool wa
   for (;; sleep_fiber(kDropPollInterval)) {
     Result<void> result = context.independent_runner->run_one_shot(
         kStrong, [&](Transaction& transaction) -> Result<void> {
+          get_slot_session(context, transaction);
           TRY(read_unused_slot(context, transaction, name));
           return erase_slot(transaction, name);
         });
-    if (result) end_unused_full_recording(context);
+    if (result && context.transaction == nullptr) {
+      end_unused_full_recording(context);
+    } else if (result) {
+      // That schema change would fail a transaction that has copied the slot's last changes.
+      context.slot_session->has_dropped_slot = true;
+    }
     if (result || !waits || result.error()->code != ErrorCode::kObjectInUse) return result;
   }
 }
@@ -270,6 +276,8 @@ void close_slot_cursors(SessionContext& context, bool stores_positions) {
                                     "position could not be stored: {}",
                                     name, result.error()->message));
   }
+  if (std::exchange(context.slot_session->has_dropped_slot, false))
+    end_unused_full_recording(context);
 }
 
 std::optional<std::string_view> get_invalidation_name(const ReplicationSlot& slot) {

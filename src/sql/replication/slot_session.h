@@ -75,6 +75,8 @@ class SlotSession {
   const FeedState::OwnerToken token;
   // By slot name.
   std::map<std::string, SlotCursor> cursors;
+  // The open transaction has dropped a slot, so its end calls end_unused_full_recording.
+  bool has_dropped_slot = false;
 };
 
 // Calls function with the cursor of the slot. If the cursor has moved, the session owns the slot
@@ -90,7 +92,8 @@ Result<void> close_slot_cursor(SessionContext& context, const std::string& name,
 // another owner by now. If the transaction writes, adds the positions to its writes.
 Result<void> prepare_slot_commit(SessionContext& context);
 
-// Releases the slots of all cursors. A position that cannot be stored gives a warning.
+// Call at the end of a transaction. Releases the slots of all cursors. A position that cannot be
+// stored gives a warning.
 void close_slot_cursors(SessionContext& context, bool stores_positions);
 
 // Returns the value of pg_replication_slots.invalidation_reason, or nullopt for a valid slot.

@@ -202,6 +202,14 @@ TEST_F(ChangeFeedTest, SlotCreationOutlastsTheEndOfTheRecording) {
       has_responses("3"));
 }
 
+TEST_F(ChangeFeedTest, TransactionThatDropsItsSlotKeepsTheLastChanges) {
+  session_.run_statements("CREATE TABLE audit (line text); INSERT INTO t VALUES (1)");
+  session_.run_statements(fmt::format("BEGIN; INSERT INTO audit {}", kGetChanges));
+  session_.run_statements("SELECT pg_drop_replication_slot('slot')");
+  EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("COMMIT"));
+  EXPECT_THAT(session_.select_rows("SELECT count(*) FROM audit"), has_responses("3"));
+}
+
 TEST_F(ChangeFeedTest, EarlierChangesFollowTheRenamingOfTheirPublication) {
   session_.run_statements("SELECT pg_create_logical_replication_slot('binary', 'pgoutput')");
   for (const char* sql : {"INSERT INTO t VALUES (1)", "ALTER TABLE t ADD note text",
