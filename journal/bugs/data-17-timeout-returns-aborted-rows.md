@@ -24,5 +24,5 @@ A cancelled one-shot transaction sends no results of its earlier statements.
 
 ## Test
 
-`StatementSnapshotTest.CancelledOneShotSendsNoUnconfirmedRows` and
+`SnapshotChoiceTest.CancelledOneShotSendsNoUnconfirmedRows` and
 `tests/regressions/timed_out_batch_returns_aborted_write.py`

@@ -35,5 +35,5 @@ measured by itself.
 ## Test
 
 `tests/regressions/replay_with_asyncpg_crashes_writers.py`,
-`StatementSnapshotTest.WriteOnATableWithManyConflictsKeepsItsSnapshot` and
+`SnapshotChoiceTest.WriteOnATableWithManyConflictsKeepsItsSnapshot` and
 `CheckerTest.DetectsAReplayedLoserWhoseSnapshotMovedPastTheWinner`

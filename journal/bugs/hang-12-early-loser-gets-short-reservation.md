@@ -23,5 +23,5 @@ As for DATA-21.
 
 ## Test
 
-`StatementSnapshotTest.WriteOnATableWithManyConflictsKeepsItsSnapshot` shows that the mechanism is
+`SnapshotChoiceTest.WriteOnATableWithManyConflictsKeepsItsSnapshot` shows that the mechanism is
 gone.

@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`StatementSnapshotTest.PreparedLiteralSurvivesAnUnrelatedSchemaChange`
+`SnapshotChoiceTest.PreparedLiteralSurvivesAnUnrelatedSchemaChange`

@@ -23,5 +23,5 @@ None.
 
 ## Test
 
-`StatementSnapshotTest.UnpreparedQueryHasTheColumnsOfItsSnapshot` and
+`SnapshotChoiceTest.UnpreparedQueryHasTheColumnsOfItsSnapshot` and
 `tests/regressions/unprepared_query_fails_during_add_column.py`

@@ -25,4 +25,4 @@ None.
 
 ## Test
 
-`StatementSnapshotTest.ReplacedReadCommittedSnapshotIsRenewedWithItsCatalog`
+`SnapshotChoiceTest.ReplacedReadCommittedSnapshotIsRenewedWithItsCatalog`

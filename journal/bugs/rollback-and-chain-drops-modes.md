@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`StatementSnapshotTest.FailedTransactionChainsTheModesThatItInherited`
+`SnapshotChoiceTest.FailedTransactionChainsTheModesThatItInherited`

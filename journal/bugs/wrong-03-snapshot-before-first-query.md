@@ -26,4 +26,4 @@ Such a batch takes one round trip per query, as a block does. Not measured.
 
 ## Test
 
-`StatementSnapshotTest.SavepointTakesNoSnapshot` and `EachQueryOfAReadCommittedBatchGetsASnapshot`
+`SnapshotChoiceTest.SavepointTakesNoSnapshot` and `EachQueryOfAReadCommittedBatchGetsASnapshot`

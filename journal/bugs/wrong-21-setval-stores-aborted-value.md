@@ -23,5 +23,5 @@ Up to one round trip. Not measured.
 
 ## Test
 
-`StatementSnapshotTest.SetvalStoresNoUnconfirmedRead` and
+`SnapshotChoiceTest.SetvalStoresNoUnconfirmedRead` and
 `tests/regressions/setval_stores_value_of_aborted_transaction.py`
