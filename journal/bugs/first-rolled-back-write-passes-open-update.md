@@ -1,6 +1,6 @@
 # The first rolled-back write of a table passes an open UPDATE
 
-Status: fixed for a client that waits for the end of its transaction, on a writer with a quorum; otherwise open. Commit `ef5b437` does not have it, because it validates every read after the first write.
+Status: fixed by [validating every read after the first write](../decisions/read-committed.md). The markers and both attempts below are gone.
 
 ## Symptom
 
@@ -69,4 +69,4 @@ but was not built: every commit with an outdated plain read would wait for a com
 
 ## Tests
 
-`StatementSnapshotTest.FirstRollback*`, and for what remains `tests/known_issues/first_rolled_back_write_passes_open_update.py`.
+`tests/regressions/first_rolled_back_write_passes_open_update.py` and `StatementSnapshotTest.ReadIsValidatedWhileARivalHasYetToRollBack`

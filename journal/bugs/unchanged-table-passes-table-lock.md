@@ -1,7 +1,5 @@
 # A statement that changes no row passes a table lock
 
-Status: fixed, unless the holder reads the locked table and either does not write it or has used a savepoint.
-
 ## Symptom
 
 Under `READ COMMITTED`, a holder locks `guards`, counts table `b` and inserts into `a`. A rival runs a `DELETE` of no row or a query on
@@ -17,10 +15,11 @@ In the other commit order, the holder fails, because it validates its reads.
 The commit of a holder that has written also marks the guard tree. Transactions without table locks do no additional work.
 `SessionLocksTest.TableLockPreventsWriteSkewWithAStatementThatChangesNoRow` fails without the mark.
 
-## What remains
+## The holder that reads its table
 
 A mark exempts its own commit from earlier marks of that tree (C1). A holder that validates the guard tree would thus miss a concurrent
-schema change of the table, so it sets no mark. `tests/known_issues/unchanged_table_passes_table_lock.py` shows the result.
+schema change of the table, so it set no mark at first. It now sets a [fence](table-lock-holder-ignores-schema-change.md), which has no such exemption,
+and the rival's count is [validated](../decisions/read-committed.md). The test is `tests/regressions/unchanged_table_passes_table_lock.py`.
 Two alternatives were considered and not implemented:
 
 - A second guard tree for table locks adds a validated read to every reader that writes.

@@ -1,5 +1,36 @@
 # A snapshot for each statement under `READ COMMITTED`
 
+## In use: no plain reads
+
+The markers below had to list every wait of PostgreSQL, and each review found more. A worker cannot know of a statement that has sent nothing, so without
+locks or messages it must assume that someone waits. "A plain read fails no commit" is therefore withdrawn, for two rules (W15) that an independent model reviewer proposed:
+
+- The commit validates every read after the first write or lock.
+- No result of such a statement is complete until it is confirmed. A query waits for a sync point and moves there, or fails at once if an earlier read has changed.
+  If the snapshot cannot move, the statement's reads are compared with that point.
+
+Four details were added while building them:
+
+| Detail | Reason |
+|---|---|
+| Validation starts after the first statement that has really written a row, or asked for a lock | Until then nobody waits in PostgreSQL. Starting at `CREATE TEMP TABLE ... AS` failed a second copy of a changed table |
+| The statements of one batch, and nested ones, share a point for 20 ms | All arrived before it. A round trip each would dominate `executemany` and row triggers |
+| An open cursor logs the rest of its range anew after a comparison | A fetch would otherwise be unchecked, or compare every earlier read again |
+| Under replay, a conflict only keeps the snapshot, and a positive row count is not confirmed | An error before the commit prevents the replay |
+
+`PlainReads`, `SharedLockMarkers` and the stale queries of `SyncPolicy` are deleted. Old markers stay in their trees, unused. These tests required the old mechanism, and were replaced:
+
+| Test | Replacement |
+|---|---|
+| `PlainReadsSeeLaterCommitsAndFailNoCommit`, `StaleReadFailsOnceAndThenSynchronizes` | `QueryAfterAWriteSeesEachAcknowledgedCommit`, `ChangeOfAnEarlierReadFailsTheNextStatement` |
+| `ReadAfterAnInsertWithAGeneratedKeyIsPlain` | `ReadAfterAnInsertWithAGeneratedKeyIsValidated` |
+| `LaterCommitMayChangeTheResult` | `LaterChangeOfTheResultFailsTheCommit` |
+| `FirstRollbackFailsIfItsWriteHasPassedAnOutdatedRead`, `FirstRollbackFailsAfterACommitWithAnOutdatedRead` | `ReadIsValidatedWhileARivalHasYetToRollBack` |
+| `FirstRollbackSucceedsIfPostgresAllowsItsResults`, `FirstRollbackSucceedsAfterACommitWithACurrentRead` | `CurrentReadCommitsBesideAWriteThatIsRolledBack` |
+| `LargeUpdateCommitsBesideAnInsertOutsideItsRange` | `LargeUpdateCommitsByItsRetryBesideAnInsertOutsideItsRange` |
+
+The rest of this page describes the design of release 0.4.0. Only its moves of the snapshot remain.
+
 ## Problem
 
 After its first write, a transaction kept its snapshot, and the commit validated everything that it read. One that updated

@@ -31,7 +31,7 @@ inline constexpr std::uint64_t kLockTreeCount = 64;
 // See lock_guards.h.
 inline constexpr TreeId kFirstLockGuardTree{(std::uint64_t{1} << 32U) + 8192};
 inline constexpr std::uint64_t kLockGuardTreeCount = 4096;
-// See shared_lock_markers.h.
+// Retired. Release 0.4.0 may have left the markers of shared locks in them.
 inline constexpr TreeId kFirstSharedLockTree{(std::uint64_t{1} << 32U) + 12'288};
 inline constexpr std::uint64_t kSharedLockTreeCount = 4096;
 

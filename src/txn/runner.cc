@@ -84,8 +84,8 @@ Result<void> Runner::confirm_reads(Transaction& transaction) {
   return pages->get_freshness().can_move_view() ? pages->confirm_leaves() : Result<void>();
 }
 
-Result<void> Runner::publish_rollback(Transaction& transaction, bool is_ending) {
-  return dynamic_cast<RowTransaction&>(transaction).publish_rollback(is_ending);
+bool Runner::has_tree_changed_since(TreeId tree, std::uint64_t schema_version) {
+  return writer_.get_reader().has_tree_changed_since(tree, schema_version);
 }
 
 Result<void> Runner::run_prerequisite(PageBody body) {
@@ -181,15 +181,6 @@ Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& optio
   if (result && transaction->is_plain_read() && !retry_state.ticket) return Outcome();
   // A short execution prepares its attempt, or waits for its predecessors, without the lock.
   if (transaction->is_long()) writer_.get_monitor().hold();
-  if (!result && depends_on_data(result)) {
-    // The client can act on the failure, although nothing commits (W15).
-    if (Result<bool> is_late = transaction->publish_rollback(services_); !is_late) {
-      result = Failure(std::move(is_late.error()));
-    } else if (*is_late) {
-      TRY(fiber_.synchronize());
-      return Outcome{.kind = Outcome::Kind::kRestarted};
-    }
-  }
   if (transaction->is_long()) retry_state.kind = TurnKind::kExclusive;
   if (transaction->get_view().needs_restart()) return Outcome{.kind = Outcome::Kind::kRestarted};
 

@@ -25,7 +25,7 @@ class Runner final : public TransactionRunner, private RowTransaction::LookupObs
   std::unique_ptr<TransactionRunner> create_nested_runner() override;
   Result<std::unique_ptr<Transaction>> begin(const TransactionOptions& options) override;
   Result<void> commit(std::unique_ptr<Transaction> transaction) override;
-  Result<void> publish_rollback(Transaction& transaction, bool is_ending) override;
+  [[nodiscard]] bool has_tree_changed_since(TreeId tree, std::uint64_t schema_version) override;
   std::unique_ptr<Transaction> import_snapshot(const OpenSnapshot& snapshot) override;
   Result<void> begin_query(Transaction& transaction, std::uint64_t fingerprint,
                            bool may_wait) override;

@@ -173,10 +173,17 @@ void Runner::record_loss(Transaction& transaction) {
     retry_state.duration = std::max(retry_state.duration, kMaxIdleDuration);
   }
   rows.mark_validated_reads();
-  if (!early_loss_) return record_outdated_reads(rows, std::move(retry_state));
+  const std::optional<RowTransaction::LostRead> lost_read =
+      early_loss_
+          ? RowTransaction::LostRead{.tree = early_loss_->first, .leaf = early_loss_->second}
+          : rows.get_lost_read();
+  if (!lost_read) return record_outdated_reads(rows, std::move(retry_state));
   retry_state.duration = std::max(retry_state.duration, recent_duration_);
   RowPlacer placer(services_, rows);
-  placer.record_conflict(early_loss_->first, early_loss_->second);
+  const std::span<const KeyRead> reads = rows.get_reads();
+  const std::size_t index = lost_read->queue_read_index.value_or(reads.size());
+  placer.record_conflict(lost_read->tree, lost_read->leaf,
+                         index < reads.size() ? &reads[index] : nullptr);
   placer.report_lost_leaves();
   record_interactive_loss(rows, std::move(retry_state), make_conflict_outcome(placer));
 }

@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
-#include <array>
 #include <atomic>
 
 #include "protocol/node_context.h"
@@ -34,18 +33,6 @@ class SyncPolicy {
                  context_.get_time() + std::min(kDurationFactor * duration, kMaxDuration));
   }
 
-  // A query whose plain reads have failed a commit reads busy rows, and would do so again. Both
-  // functions are thread-safe.
-  void record_stale_query(std::uint64_t fingerprint) {
-    StaleQuery& query = stale_queries_.at(fingerprint % stale_queries_.size());
-    query.fingerprint = fingerprint;
-    query.expiry_time = context_.get_time() + kMaxDuration;
-  }
-  [[nodiscard]] bool is_stale_query(std::uint64_t fingerprint) const {
-    const StaleQuery& query = stale_queries_.at(fingerprint % stale_queries_.size());
-    return query.fingerprint == fingerprint && context_.get_time() < query.expiry_time.load();
-  }
-
   // A lost vote on a page that a transaction only read also aborts the transactions behind it.
   void record_lost_confirmation(PageId page) { contended_pages_.insert(page); }
   [[nodiscard]] bool is_contended(PageId page) const { return contended_pages_.contains(page); }
@@ -55,11 +42,6 @@ class SyncPolicy {
   }
 
  private:
-  struct StaleQuery {
-    std::atomic<std::uint64_t> fingerprint = 0;
-    std::atomic<MonotonicTime> expiry_time = MonotonicTime::min();
-  };
-
   // So about one interactive transaction in this many fails for being stale, at most.
   static constexpr std::uint64_t kBeginsPerFailure = 2000;
   static constexpr std::uint64_t kMaxSynchronizedBeginCount = 200'000;
@@ -71,8 +53,6 @@ class SyncPolicy {
   std::atomic<std::uint64_t> synchronized_begin_count_ = 0;
   std::atomic<MonotonicTime> synchronization_end_time_ = MonotonicTime::min();
   absl::flat_hash_set<PageId> contended_pages_;
-  // Indexed by a part of the fingerprint.
-  std::array<StaleQuery, 1024> stale_queries_;
 };
 
 }  // namespace quorate

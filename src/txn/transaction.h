@@ -70,19 +70,14 @@ enum class RowLockKind : std::uint8_t {
   // These two conflict on an entry of a referenced index.
   kKeyShare,
   kKeyUpdate,
-  // Erases an entry of a unique secondary index.
-  kUniqueErase,
-  // Inserts a row whose key does not come from a generator.
-  kExplicitInsert,
 };
 
 struct QueryOptions {
-  // Equal queries have the same one.
-  std::uint64_t fingerprint = 0;
   // No earlier statement will read again.
   bool may_move = false;
-  // A new snapshot must include every acknowledged commit.
-  bool is_strong = false;
+  // The client had sent it before the previous query began, so the sync point of that one suffices
+  // while it is recent.
+  bool shares_sync_point = false;
 };
 
 enum class SavepointId : std::uint64_t {};
@@ -102,14 +97,13 @@ class Transaction {
 
   // Call before each statement. PostgreSQL would block a statement that locks a row, and under READ
   // COMMITTED show the later ones what the other transaction wrote. So once a transaction locks
-  // rows, the reads of all its statements but the first are validated, unless begin_query exempts
-  // them. Until then, a READ COMMITTED transaction starts over at a new snapshot here, which
-  // requires that it has no cursor.
+  // rows, the reads of all its statements but the first are validated. Until then, a READ COMMITTED
+  // transaction starts over at a new snapshot here, which requires that it has no cursor.
   virtual Result<void> begin_statement(StatementKind kind) = 0;
 
   // Call after begin_statement for a query without kSkipping reads. After a write under READ
-  // COMMITTED, moves to the newest snapshot of the writer if advance_snapshot could, and exempts
-  // the plain reads of the query from validation (W15).
+  // COMMITTED, waits for a sync point, and moves to the newest snapshot if advance_snapshot could.
+  // Fails with kSerializationFailure if the transaction cannot commit any more (W15).
   virtual Result<void> begin_query(const QueryOptions& /*query*/) { return {}; }
 
   // Call after begin_statement for a statement with kSkipping reads. may_move says that no earlier
@@ -130,6 +124,10 @@ class Transaction {
   // (see TransactionOptions::requires_current_data). Call before sending a result after which the
   // client may not commit, such as a constraint violation. May take a round trip.
   virtual Result<void> confirm_statement() = 0;
+  // Call before the client learns that a statement or a fetch is complete. Fails with
+  // kSerializationFailure if a read that follows a write under READ COMMITTED has missed a commit
+  // (W15). is_row_count says that the result is only a positive number of changed rows.
+  virtual Result<void> confirm_result(bool /*is_row_count*/) { return {}; }
   // Confirms only the kSkipping reads of an interactive statement, as its commit would.
   virtual Result<void> confirm_skipping_reads() { return {}; }
 
@@ -182,8 +180,7 @@ class Transaction {
   virtual Result<void> write_derived(TreeId tree, std::string_view key,
                                      std::optional<std::string_view> value) = 0;
 
-  // Call wherever PostgreSQL would take, or wait for, a lock of kind. See lock_guards.h and
-  // shared_lock_markers.h.
+  // Call wherever PostgreSQL would take, or wait for, a lock of kind. See lock_guards.h.
   virtual void record_row_lock(TreeId tree, std::string_view key, RowLockKind kind) = 0;
   // Call for FOR SHARE, after a kValidated read of the row. See shared_row_locks.h.
   // key is absent for FOR KEY SHARE, which must fail no update.
@@ -249,7 +246,8 @@ class Transaction {
   // Declares that this transaction changes the definition of the relation stored in tree. The
   // commit then returns only when every writer has applied it, and this writer has applied every
   // commit that wrote tree under the old definition. No further such commit can succeed, except
-  // another change of tree. So the caller must make two changes that interfere conflict.
+  // another change of tree. So the caller must make two changes that interfere conflict. tree can
+  // be a result of get_fence_id.
   virtual void mark_schema_change(TreeId tree) = 0;
 
   // Two transactions of this process with equal schema versions see the same committed schema

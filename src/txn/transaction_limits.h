@@ -21,8 +21,8 @@ struct TransactionLimits {
   std::size_t immediate_write_count = 32;
   // Sorting this many bytes of deferred entries takes a few milliseconds, without a yield.
   std::size_t max_deferred_write_bytes = std::size_t{4} << 20U;
-  // A transaction keeps about this many snapshots for its unconfirmed plain reads (W15).
-  std::size_t max_unconfirmed_statement_count = 16;
+  // The statements of one request share a sync point (W15) until it has this age.
+  Duration max_sync_point_age = std::chrono::milliseconds(20);
   // With this many small retries on the writer, a conflict can fail a statement before the commit.
   std::size_t min_early_loss_retry_count = 4;
   // A transaction that polls for another's commit learns within this time that it cannot see it.

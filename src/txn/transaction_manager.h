@@ -72,12 +72,8 @@ class TransactionRunner {
   virtual Result<std::unique_ptr<Transaction>> begin(const TransactionOptions& options) = 0;
   virtual Result<void> commit(std::unique_ptr<Transaction> transaction) = 0;
 
-  // Call before the client learns of a rollback of transaction, other than one for a conflict
-  // (W15). is_ending is false after a rollback to a savepoint. Can suspend. Fails with
-  // kSerializationFailure if the client may have seen a result that PostgreSQL does not allow.
-  virtual Result<void> publish_rollback(Transaction& /*transaction*/, bool /*is_ending*/) {
-    return {};
-  }
+  // Returns whether this writer has applied a commit that marks tree after schema_version.
+  [[nodiscard]] virtual bool has_tree_changed_since(TreeId tree, std::uint64_t schema_version) = 0;
 
   // Returns a read-only transaction at a snapshot of any thread of this writer. It must not outlive
   // the runner, and needs no commit.

@@ -54,8 +54,8 @@ std::optional<AbortReason> CommitPipeline::validate_write_set(const WriteSet& wr
     return AbortReason{.cause = AbortCause::kPredecessorAborted};
   }
   for (const PageAccess& access : write_set.pages) {
-    if (schema_.has_changed_since(access.tree, write_set.start.schema_version) &&
-        std::ranges::count(write_set.altered_trees, access.tree) == 0) {
+    if (schema_.forbids_access(access.tree, write_set.start.schema_version,
+                               write_set.altered_trees)) {
       return AbortReason{.cause = AbortCause::kSchemaChanged};
     }
     // A spilled page is checked like any other, because the replicas forget its versions (V3).
@@ -295,7 +295,9 @@ void CommitPipeline::apply_schema_change(const std::vector<TreeId>& trees) {
   schema_.record_change(trees);
   const absl::flat_hash_set<TreeId> altered(trees.begin(), trees.end());
   votes_.abort_if([&](const Attempt& attempt) -> std::optional<AbortReason> {
-    const auto is_altered = [&](const PageAccess& access) { return altered.contains(access.tree); };
+    const auto is_altered = [&](const PageAccess& access) {
+      return altered.contains(access.tree) || altered.contains(get_fence_id(access.tree));
+    };
     // A speculation may have shown it rows written under the new definition.
     if (std::ranges::none_of(attempt.pages, is_altered) && attempt.speculative_reads.empty()) {
       return std::nullopt;

@@ -13,7 +13,7 @@ inline TransactionLimits draw_transaction_limits(Random& random) {
           .max_atomic_operation_count = random.draw_size(2, 4096),
           .immediate_write_count = random.draw_size(1, 32),
           .max_deferred_write_bytes = random.draw_size(256, std::size_t{1} << 20U),
-          .max_unconfirmed_statement_count = random.draw_size(1, 16),
+          .max_sync_point_age = random.draw_duration(1ms, 20ms),
           .min_early_loss_retry_count = random.draw_size(1, 4),
           .confirmation_interval = random.draw_duration(1ms, 500ms),
           .max_row_turn_count = random.draw_size(2, 4096),

@@ -42,8 +42,7 @@ Result<void> RandomStatements::run_step() {
       random_.draw_bool(0.1) ? kLocking : random_.draw_one_of({kRead, kWrite});
   model_.begin_statement(kind);
   TRY(transaction_.begin_statement(kind));
-  TRY(transaction_.begin_query(
-      {.fingerprint = random_.draw_index(8), .may_move = random_.draw_bool(0.9)}));
+  TRY(transaction_.begin_query({.may_move = random_.draw_bool(0.9)}));
   for (std::size_t count = random_.draw_size(1, 6); count > 0; --count) {
     if (kind == kRead || random_.draw_bool(0.25)) {
       TRY(run_read(ReadMode::kSnapshot));
@@ -53,6 +52,8 @@ Result<void> RandomStatements::run_step() {
       TRY(random_.draw_bool(0.2) ? run_key_check() : run_write());
     }
   }
+  TRY(transaction_.confirm_result(/*is_row_count=*/false));
+  model_.check_result();
   return {};
 }
 
@@ -83,7 +84,6 @@ TreeKey RandomStatements::draw_key(bool is_checked) {
 Result<void> RandomStatements::run_read(ReadMode mode) {
   const TreeKey key = draw_key(/*is_checked=*/mode != ReadMode::kSnapshot);
   if (mode != ReadMode::kExclusive && random_.draw_bool()) return run_scan(key, mode);
-  if (mode != ReadMode::kSnapshot) model_.record_locking_clause(key.tree);
   const bool has_row = TRY(read_row(key, mode)).has_value();
   if (mode != ReadMode::kExclusive) return {};
   model_.record_lock(key);
@@ -107,7 +107,7 @@ void RandomStatements::check_presence(const TreeKey& key, ReadMode mode, bool ha
   const auto query = [key](const Entries& entries) {
     return fmt::format("{}", entries.contains(key));
   };
-  model_.check_read(key.tree, /*is_range=*/false, mode, query, fmt::format("{}", has_row));
+  model_.check_read(key.tree, mode, query, fmt::format("{}", has_row));
 }
 
 Result<std::optional<std::string>> RandomStatements::read_row(const TreeKey& key, ReadMode mode) {
@@ -115,7 +115,7 @@ Result<std::optional<std::string>> RandomStatements::read_row(const TreeKey& key
   const auto query = [key](const Entries& entries) {
     return entries.contains(key) ? describe_value(entries.at(key)) : describe_value(std::nullopt);
   };
-  model_.check_read(key.tree, /*is_range=*/false, mode, query, describe_value(value));
+  model_.check_read(key.tree, mode, query, describe_value(value));
   return value;
 }
 
@@ -141,7 +141,7 @@ Result<void> RandomStatements::run_scan(const TreeKey& first_key, ReadMode mode)
     expected_rows.resize(std::min(expected_rows.size(), row_limit));
     return fmt::format("{}", expected_rows);
   };
-  model_.check_read(tree, /*is_range=*/true, mode, query, fmt::format("{}", rows));
+  model_.check_read(tree, mode, query, fmt::format("{}", rows));
   return {};
 }
 
@@ -171,7 +171,6 @@ Result<void> RandomStatements::run_write() {
 Result<void> RandomStatements::insert_row(const TreeKey& key, const std::string& value) {
   const bool is_inserted = TRY(transaction_.insert(key.tree, key.key, value));
   check_presence(key, ReadMode::kSnapshot, !is_inserted);
-  model_.record_insert_attempt();
   if (!is_inserted) return {};
   model_.record_write(key, value);
   return transaction_.write_derived(get_index_tree(key.tree), make_index_key(key.key, value), "");

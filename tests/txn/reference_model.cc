@@ -27,36 +27,29 @@ void ModelTransaction::begin_statement(StatementKind kind) {
     }
   }
   ++statement_count_;
-  statement_kind_ = kind;
-  follows_key_change_ = has_changed_key_;
+  first_read_of_statement_ = reads_.size();
+  follows_row_lock_ = has_row_lock_;
   has_writing_statement_ |= kind != StatementKind::kRead;
   has_locking_statement_ |= kind == StatementKind::kLocking;
 }
 
-void ModelTransaction::check_read(TreeId tree, bool is_range, ReadMode mode, Query query,
+void ModelTransaction::check_read(TreeId tree, ReadMode mode, Query query,
                                   const std::string& result) {
   const bool is_later = statement_count_ > 1;
   const bool follows_write = isolation_ == Isolation::kReadCommitted && is_later;
-  const bool is_plain =
-      !follows_key_change_ && (is_range || statement_kind_ == StatementKind::kRead);
-  const Read& read = reads_.emplace_back(
-      Read{.matches_version =
-               [&history = history_, query = std::move(query), writes = changes_.writes,
-                result](std::size_t version) {
-                 return query(apply_writes(history[version].entries, writes)) == result;
-               },
-           .statement_version = statement_version_,
-           .is_validated = mode > ReadMode::kSnapshot || isolation_ == Isolation::kSerializable ||
-                           (is_later && has_locking_statement_) || (follows_write && !is_plain),
-           .follows_write = follows_write});
+  has_row_lock_ |= mode > ReadMode::kSnapshot;
+  const Read& read = reads_.emplace_back(Read{
+      .matches_version =
+          [&history = history_, query = std::move(query), writes = changes_.writes,
+           result](std::size_t version) {
+            return query(apply_writes(history[version].entries, writes)) == result;
+          },
+      .statement_version = statement_version_,
+      .is_validated = mode > ReadMode::kSnapshot || isolation_ == Isolation::kSerializable ||
+                      (is_later && has_locking_statement_) || (follows_write && follows_row_lock_),
+      .follows_write = follows_write});
   // A later locking statement makes REPEATABLE READ validate this read too.
-  if (read.is_validated || (is_later && !follows_write)) checked_trees_.insert(tree);
-  const auto marks_locked_tree = [&](const Version& version) {
-    return std::ranges::find_first_of(version.marked_trees, locked_trees_) !=
-           version.marked_trees.end();
-  };
-  if (follows_write && std::ranges::any_of(history_, marks_locked_tree))
-    checked_trees_.insert(tree);
+  if (read.is_validated || is_later) checked_trees_.insert(tree);
 
   // After a write, READ COMMITTED may return an older result, but must then fail.
   bool has_match = false;
@@ -66,21 +59,18 @@ void ModelTransaction::check_read(TreeId tree, bool is_range, ReadMode mode, Que
   EXPECT_TRUE(has_match) << "no snapshot gives the result " << result;
 }
 
+void ModelTransaction::check_result() const {
+  for (const Read& read : std::span(reads_).subspan(first_read_of_statement_)) {
+    EXPECT_TRUE(!read.follows_write || read.matches_version(read.statement_version))
+        << "the client has got a stale result";
+  }
+}
+
 void ModelTransaction::record_lock(const TreeKey& key) {
+  has_row_lock_ = true;
   changes_.locked_keys.insert(key);
   checked_trees_.insert(key.tree);
   locked_trees_.insert(key.tree);
-}
-
-void ModelTransaction::record_locking_clause(TreeId tree) {
-  std::set<TreeId> marked_trees = released_trees_;
-  marked_trees.insert(tree);
-  for (const Version& version : history_) {
-    if (!version.used_trees.empty()) continue;
-    std::erase_if(marked_trees, [&](TreeId other) { return version.marked_trees.contains(other); });
-  }
-  if (!marked_trees.empty())
-    history_.push_back({.entries = history_.back().entries, .marked_trees = marked_trees});
 }
 
 void ModelTransaction::record_key_check(const TreeKey& key) {
@@ -89,15 +79,11 @@ void ModelTransaction::record_key_check(const TreeKey& key) {
 
 void ModelTransaction::record_write(const TreeKey& key, std::optional<std::string> value) {
   record_lock(key);
-  has_changed_key_ |= !value;
   changes_.writes[key] = std::move(value);
 }
 
 void ModelTransaction::roll_back_to(std::size_t index) {
   savepoints_.resize(index + 1);
-  for (const TreeKey& key : changes_.locked_keys) {
-    if (!savepoints_.back().locked_keys.contains(key)) released_trees_.insert(key.tree);
-  }
   changes_ = savepoints_.back();
 }
 
@@ -118,7 +104,7 @@ void ModelTransaction::check_commit() {
     EXPECT_TRUE(read.matches_version(read.statement_version)) << "a stale read has committed";
   }
   Version version{apply_writes(history_.back().entries, changes_.writes), changes_.locked_keys,
-                  locked_trees_, released_trees_, changes_.key_locks};
+                  locked_trees_, changes_.key_locks};
   history_.push_back(std::move(version));
 }
 
@@ -129,21 +115,13 @@ void ModelTransaction::record_failure() {
 bool ModelTransaction::may_conflict() const {
   const auto uses_checked_tree = [&](const Version& version) {
     return std::ranges::find_first_of(version.used_trees, checked_trees_) !=
-               version.used_trees.end() ||
-           std::ranges::find_first_of(version.marked_trees, locked_trees_) !=
-               version.marked_trees.end();
+           version.used_trees.end();
   };
   const auto is_stale = [](const Read& read) {
     return !read.matches_version(read.statement_version);
   };
   return std::ranges::any_of(std::span(history_).subspan(first_version_ + 1), uses_checked_tree) ||
          std::ranges::any_of(reads_, is_stale);
-}
-
-bool ModelTransaction::has_outdated_later_read() const {
-  return std::ranges::any_of(reads_, [&](const Read& read) {
-    return read.follows_write && !read.matches_version(get_newest_version());
-  });
 }
 
 }  // namespace quorate::reference

@@ -22,8 +22,6 @@ struct Version {
   std::set<TreeKey> written_keys;
   // The trees whose leaves it may have changed, directly or through a background split.
   std::set<TreeId> used_trees;
-  // The trees whose permanent shared lock marker it may have set (W15).
-  std::set<TreeId> marked_trees;
   // The arguments of Transaction::lock_key.
   std::set<TreeKey> key_locks;
 };
@@ -41,15 +39,13 @@ class ModelTransaction {
 
   void begin_statement(StatementKind kind);
 
-  void check_read(TreeId tree, bool is_range, ReadMode mode, Query query,
-                  const std::string& result);
+  void check_read(TreeId tree, ReadMode mode, Query query, const std::string& result);
+  // Call when the client gets the result of the current statement.
+  void check_result() const;
   void record_lock(const TreeKey& key);
-  // A locking clause sets the marker of tree at once.
-  void record_locking_clause(TreeId tree);
   void record_key_lock(const TreeKey& key) { changes_.key_locks.insert(key); }
   // For a validation of the presence of key, which has found it.
   void record_key_check(const TreeKey& key);
-  void record_insert_attempt() { has_changed_key_ = true; }
   // value is absent for an erase.
   void record_write(const TreeKey& key, std::optional<std::string> value);
 
@@ -63,8 +59,8 @@ class ModelTransaction {
 
   // Returns whether a transaction that buffers its writes may fail with kSerializationFailure.
   [[nodiscard]] bool may_conflict() const;
-  // Returns whether a commit has changed the result of a read after the first writing statement.
-  [[nodiscard]] bool has_outdated_later_read() const;
+  // Returns whether a statement after the first writing one has had a newer snapshot.
+  [[nodiscard]] bool has_moved() const { return statement_version_ > first_version_; }
 
  private:
   struct Changes {
@@ -90,12 +86,13 @@ class ModelTransaction {
   std::size_t statement_version_ = first_version_;
   // Since first_version_.
   std::size_t statement_count_ = 0;
-  StatementKind statement_kind_ = StatementKind::kRead;
+  std::size_t first_read_of_statement_ = 0;
   bool has_writing_statement_ = false;
   bool has_locking_statement_ = false;
-  bool has_changed_key_ = false;
+  // A rollback keeps it.
+  bool has_row_lock_ = false;
   // That was so before the current statement.
-  bool follows_key_change_ = false;
+  bool follows_row_lock_ = false;
   Changes changes_;
   std::vector<Changes> savepoints_;
   std::vector<Read> reads_;
@@ -103,10 +100,8 @@ class ModelTransaction {
   std::map<TreeKey, std::size_t> key_check_versions_;
   // The trees in which another transaction's change may fail this one.
   std::set<TreeId> checked_trees_;
-  // A rollback keeps these, because it sets their shared lock markers.
+  // A rollback keeps these.
   std::set<TreeId> locked_trees_;
-  // The trees in which a rollback has released a lock.
-  std::set<TreeId> released_trees_;
 };
 
 }  // namespace quorate::reference

@@ -13,14 +13,14 @@ namespace {
 constexpr std::size_t kClientCount = 3;
 constexpr std::size_t kStepCount = 600;
 constexpr std::size_t kSeedsPerTest = 10;
-// Few seeds have an outdated commit, so a test continues until it has seen one.
+// Few seeds have a commit after a move, so a test continues until it has seen one.
 constexpr std::size_t kMaxSeedsPerTest = 100;
 
 struct OutcomeCounts {
   std::size_t commit_count = 0;
   std::size_t conflict_count = 0;
-  // Commits after another transaction has changed a plain read.
-  std::size_t outdated_commit_count = 0;
+  // Commits that have moved to a newer snapshot after their first write.
+  std::size_t moved_commit_count = 0;
 };
 
 class RandomRun {
@@ -74,7 +74,7 @@ class RandomRun {
     if (result && !commits) return {};
     if (result) {
       ++counts_.commit_count;
-      counts_.outdated_commit_count += client.model->has_outdated_later_read() ? 1 : 0;
+      counts_.moved_commit_count += client.model->has_moved() ? 1 : 0;
       client.model->check_commit();
     } else {
       if (result.error()->code != ErrorCode::kSerializationFailure) return result;
@@ -162,7 +162,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, ReferenceModelTest, testing::Range<std::size_t>(
 TEST_P(ReferenceModelTest, ResultsAndOutcomesAreThoseOfTheModel) {
   OutcomeCounts counts;
   for (std::size_t index = 0; index < kMaxSeedsPerTest && !HasFailure(); ++index) {
-    if (index >= kSeedsPerTest && counts.outdated_commit_count > 0) break;
+    if (index >= kSeedsPerTest && counts.moved_commit_count > 0) break;
     const std::uint64_t seed = GetParam() * kSeedsPerTest + index;
     SCOPED_TRACE(fmt::format("seed {}", seed));
     RandomRun(seed, counts).run_steps();
@@ -170,7 +170,7 @@ TEST_P(ReferenceModelTest, ResultsAndOutcomesAreThoseOfTheModel) {
   if (HasFailure()) return;
   EXPECT_GT(counts.commit_count, counts.conflict_count);
   EXPECT_GT(counts.conflict_count, 0U);
-  EXPECT_GT(counts.outdated_commit_count, 0U);
+  EXPECT_GT(counts.moved_commit_count, 0U);
 }
 
 }  // namespace

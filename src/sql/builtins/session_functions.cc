@@ -112,6 +112,7 @@ Result<Value> sleep_for_seconds(SessionContext& context, Arguments arguments) {
 }
 
 Result<Value> find_relation_id(SessionContext& context, Arguments arguments) {
+  TRY(context.record_catalog_read());
   Result<Relation> relation =
       resolve_relation_text(*context.catalog, arguments[0].get_string(), context.get_search_path(),
                             context.database_name);

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/codec.h"
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/system_trees.h"
 #include "txn/conflict_error.h"
@@ -13,11 +14,13 @@ TreeId get_guard_tree(ObjectId view_id) {
   return get_system_tree(kFirstViewGuardTreeIndex + view_id % kViewGuardTreeCount);
 }
 
-bool are_columns_equal(const ColumnSchema& left, const ColumnSchema& right) {
-  return left.id == right.id && left.name == right.name && left.type == right.type;
+bool are_columns_equal(ColumnSchema left, ColumnSchema right) {
+  left.comment = right.comment = {};
+  return encode(left) == encode(right);
 }
 
-// Returns whether the relation keeps its name, its rows and each of its old columns.
+// Returns whether the relation keeps its name, its rows, its columns and its checks. PostgreSQL
+// changes those only after the readers of the relation have ended.
 bool has_same_definition(const Catalog& old_catalog, const Catalog& catalog, ObjectId id) {
   const CatalogObject* const old_object = old_catalog.find_any_object(id);
   const CatalogObject* const object = catalog.find_any_object(id);
@@ -32,14 +35,19 @@ bool has_same_definition(const Catalog& old_catalog, const Catalog& catalog, Obj
   const auto& table = std::get<TableSchema>(*object);
   return table.get_clustered_index().tree == old_table.get_clustered_index().tree &&
          !has_left_partitioned_table(old_catalog, old_table, catalog) &&
-         std::ranges::mismatch(old_table.columns, table.columns, are_columns_equal).in1 ==
-             old_table.columns.end();
+         std::ranges::equal(old_table.columns, table.columns, are_columns_equal) &&
+         std::ranges::equal(old_table.checks, table.checks, {}, &CheckConstraint::name,
+                            &CheckConstraint::name);
 }
 
 }  // namespace
 
 TreeId get_table_guard_tree(ObjectId table_id) {
   return get_system_tree(kFirstTableGuardTreeIndex + table_id % kTableGuardTreeCount);
+}
+
+TreeId get_exclusive_lock_id(ObjectId table_id) {
+  return TreeId{std::uint64_t{1} << 61U | table_id};
 }
 
 Result<void> lock_view_guard(Transaction& transaction, ObjectId view_id) {
@@ -68,19 +76,27 @@ Result<void> record_relation_read(StatementContext& context, ObjectId relation_i
   return {};
 }
 
-void record_catalog_move(StatementContext& context, const Catalog& old_catalog) {
+void record_catalog_move(StatementContext& context, TransactionRunner& runner,
+                         const Catalog& old_catalog, std::uint64_t old_schema_version) {
   UsedTrees& used_trees = context.used_trees;
   used_trees.update_trees(old_catalog, *context.catalog);
   for (const ObjectId id : used_trees.get_relation_ids()) {
-    if (!has_same_definition(old_catalog, *context.catalog, id))
+    if (!has_same_definition(old_catalog, *context.catalog, id) ||
+        runner.has_tree_changed_since(get_exclusive_lock_id(id), old_schema_version)) {
       used_trees.record_outdated_relation();
+    }
   }
+}
+
+Result<void> check_relation_moves(const StatementContext& context) {
+  if (!context.used_trees.has_outdated_relation()) return {};
+  return make_conflict_error(
+      "a schema change or lock of a relation that this transaction has read");
 }
 
 Result<void> validate_relation_reads(StatementContext& context, bool keeps_all_writes) {
   const UsedTrees& used_trees = context.used_trees;
-  if (used_trees.has_outdated_relation())
-    return make_conflict_error("a schema change of a relation that this transaction has read");
+  TRY(check_relation_moves(context));
   for (const ObjectId id : used_trees.get_relation_ids()) {
     const auto* table = context.catalog->find_object<TableSchema>(id);
     // C1 already applies to a tree that the commit writes.

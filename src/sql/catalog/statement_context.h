@@ -87,6 +87,10 @@ class StatementContext {
   // Returns the mode in which to search a table for rows to lock with SKIP LOCKED.
   [[nodiscard]] virtual ReadMode get_skipping_read_mode() const { return ReadMode::kSnapshot; }
 
+  // Call if a result shows which objects exist. Where READ COMMITTED keeps an old catalog, that
+  // then counts as a read.
+  virtual Result<void> record_catalog_read() { return {}; }
+
   // Runs a routine. One that returns a set appends its values to rows, which has one column.
   virtual Result<Value> call_routine(const RoutineCall& call, std::span<const Value> /*arguments*/,
                                      RowStore* /*rows*/) {

@@ -197,6 +197,9 @@ class TemporaryTransaction final : public Transaction, public TransactionWrapper
     return target_.export_snapshot();
   }
   Result<void> confirm_statement() override { return target_.confirm_statement(); }
+  Result<void> confirm_result(bool is_row_count) override {
+    return target_.confirm_result(is_row_count);
+  }
   Result<void> confirm_skipping_reads() override { return target_.confirm_skipping_reads(); }
   void set_search_filter(const std::shared_ptr<const SearchFilter>& filter) override {
     target_.set_search_filter(filter);

@@ -98,6 +98,7 @@ class UsedTrees {
         std::ranges::find(written_trees_, table.get_clustered_index().tree, &WrittenTree::tree);
     return written == written_trees_.end() ? 0 : written->write_count;
   }
+  [[nodiscard]] bool has_writes() const { return !written_trees_.empty(); }
   [[nodiscard]] bool has_reads() const { return !reads_.empty(); }
   [[nodiscard]] bool has_read(const TableSchema& table) const {
     return std::ranges::count(reads_, table.get_clustered_index().tree, &Read::table_tree) > 0;

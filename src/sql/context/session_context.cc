@@ -1,6 +1,7 @@
 #include "sql/context/session_context.h"
 
 #include "sql/catalog/database_locale.h"
+#include "sql/catalog/system_trees.h"
 #include "sql/context/nested_executor.h"
 #include "sql/context/notification_listener.h"
 #include "sql/context/parallel_tasks.h"
@@ -240,6 +241,15 @@ void SessionContext::add_notice(NoticeSeverity severity, const ErrorFields& noti
 
 void SessionContext::add_warning(ErrorCode code, std::string message) {
   add_notice(NoticeSeverity::kWarning, {.code = code, .message = std::move(message)});
+}
+
+Result<void> SessionContext::record_catalog_read() {
+  if (transaction != nullptr && !is_one_shot() &&
+      transaction_state.execution.has_writing_statement &&
+      settings.get_isolation() == IsolationLevel::kReadCommitted) {
+    TRY(transaction->contains(kCatalogTree, "", ReadMode::kSnapshot));
+  }
+  return {};
 }
 
 Result<void> SessionContext::check_writable(std::string_view command) const {

@@ -163,6 +163,8 @@ class SessionContext final : public StatementContext, private RoleSwitch {
   void add_notice(NoticeSeverity severity, const ErrorFields& notice);
   void add_warning(ErrorCode code, std::string message);
 
+  Result<void> record_catalog_read() override;
+
   // Fails with kReadOnlySqlTransaction in a read-only transaction.
   [[nodiscard]] Result<void> check_writable(std::string_view command) const;
 

@@ -52,6 +52,8 @@ struct ExecutionState {
   std::vector<ObjectId> unlocked_table_ids;
   // The tables whose writes LOCK TABLE has excluded, and whether only in SHARE mode.
   std::map<ObjectId, bool> is_shared_by_locked_table;
+  // Those of them that it has locked in ACCESS EXCLUSIVE mode.
+  std::set<ObjectId> access_exclusive_table_ids;
   ExecutionKind kind = ExecutionKind::kInteractive;
   // Maintained by UndoLog.
   bool has_savepoint = false;
@@ -59,6 +61,10 @@ struct ExecutionState {
   bool has_used_savepoint = false;
   bool has_read_tables = false;
   bool has_writing_statement = false;
+  // The snapshot can lack acknowledged commits, and nothing confirms the reads.
+  bool has_lagging_snapshot = false;
+  // A query of the current batch has requested one. See QueryOptions::shares_sync_point.
+  bool has_sync_point = false;
   // The current statement has acquired an advisory lock, so the snapshot can lack the commits of
   // its previous holder.
   bool has_new_lock = false;

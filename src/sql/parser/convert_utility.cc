@@ -17,6 +17,7 @@ namespace {
 constexpr int kRowExclusiveLockMode = 3;
 constexpr int kShareUpdateExclusiveLockMode = 4;
 constexpr int kShareLockMode = 5;
+constexpr int kAccessExclusiveLockMode = 8;
 
 template <typename Body>
 Result<ast::UtilityStatement> wrap_statement(Result<Body> body) {
@@ -225,6 +226,7 @@ Result<ast::UtilityStatement> convert_lock(const LockStmt& statement) {
   if (statement.mode == kRowExclusiveLockMode) lock.mode = Mode::kRowExclusive;
   if (statement.mode == kShareUpdateExclusiveLockMode) lock.mode = Mode::kMaintenance;
   if (statement.mode == kShareLockMode) lock.mode = Mode::kShare;
+  if (statement.mode == kAccessExclusiveLockMode) lock.mode = Mode::kAccessExclusive;
   return ast::UtilityStatement{std::move(lock)};
 }
 

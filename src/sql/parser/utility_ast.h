@@ -143,8 +143,9 @@ struct LockTables {
     // SHARE UPDATE EXCLUSIVE.
     kMaintenance,
     kShare,
-    // SHARE ROW EXCLUSIVE and above.
+    // Also SHARE ROW EXCLUSIVE.
     kExclusive,
+    kAccessExclusive,
   };
 
   std::vector<QualifiedName> tables;

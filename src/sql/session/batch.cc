@@ -34,6 +34,7 @@ StatementEffect resolve_effect(ParsedStatement& statement, SessionState& session
 
 Result<void> Batch::execute() {
   session_.context.sequences.begin_batch();
+  session_.transactions.begin_batch();
   session_.transactions.update_statement_timestamp();
   for (std::size_t begin = 0; begin < step_count_;) {
     const Segment segment = find_segment(begin);

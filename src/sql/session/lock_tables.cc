@@ -13,6 +13,7 @@
 #include "txn/conflict_error.h"
 #include "txn/internal_trees.h"
 #include "txn/waiting/waiting_statement.h"
+#include "writer/schema_tracker.h"
 
 namespace quorate {
 namespace {
@@ -80,11 +81,15 @@ Result<void> read_all_rows(SessionContext& context, const TableSchema& table, Re
   return {};
 }
 
-// Returns whether validate_relation_reads may read the guard tree of table at the commit.
-bool depends_on_guard_tree(const SessionContext& context, const TableSchema& table) {
-  return std::ranges::count(context.used_trees.get_relation_ids(), table.id) > 0 &&
-         (context.transaction_state.execution.has_used_savepoint ||
-          !context.used_trees.has_written(table));
+// Aborts the open transactions that PostgreSQL's lock of the table would have excluded.
+// fences_readers includes the READ COMMITTED ones that write, and have only searched the table.
+void fence_table(Transaction& transaction, const ExecutionState& execution, ObjectId table_id,
+                 TreeId tree, bool fences_readers) {
+  const bool is_access_exclusive = execution.access_exclusive_table_ids.contains(table_id);
+  transaction.mark_schema_change(get_fence_id(tree));
+  if (fences_readers || is_access_exclusive)
+    transaction.mark_schema_change(get_fence_id(get_table_guard_tree(table_id)));
+  if (is_access_exclusive) transaction.mark_schema_change(get_exclusive_lock_id(table_id));
 }
 
 }  // namespace
@@ -112,6 +117,8 @@ Result<void> lock_tables(const ast::LockTables& statement, SessionContext& conte
                       is_shared ? ReadMode::kValidated : ReadMode::kExclusive));
     context.transaction_state.execution.is_shared_by_locked_table.try_emplace(id, is_shared)
         .first->second &= is_shared;
+    if (statement.mode == Mode::kAccessExclusive)
+      context.transaction_state.execution.access_exclusive_table_ids.insert(id);
   }
   return {};
 }
@@ -126,8 +133,8 @@ Result<void> fence_locked_tables(SessionContext& context) {
   if (trees.empty()) return {};
   TransactionRunner& runner = *context.independent_runner;
   TRY(convert_unknown_outcome(runner.run_one_shot({}, [&](Transaction& transaction) {
-    for (const TreeId tree : std::views::values(trees)) {
-      transaction.mark_schema_change(tree);
+    for (const auto [id, tree] : trees) {
+      fence_table(transaction, execution, id, tree, /*fences_readers=*/false);
     }
     transaction.mark_schema_change(kTableLockFenceTree);
     return Result<void>();
@@ -151,7 +158,7 @@ Result<void> fence_locked_tables(SessionContext& context) {
 Result<void> exclude_open_writes(SessionContext& context) {
   const auto& locked_tables = context.transaction_state.execution.is_shared_by_locked_table;
   if (locked_tables.empty()) return {};
-  const bool has_writes = context.transaction->get_write_count() > 0;
+  const bool has_writes = context.used_trees.has_writes() || context.has_changed_shared_catalog();
   // Such holders lock no leaves, which would make them fail each other.
   const bool is_shared_reader =
       !has_writes && std::ranges::all_of(std::views::values(locked_tables), std::identity());
@@ -162,15 +169,12 @@ Result<void> exclude_open_writes(SessionContext& context) {
     // A writer that has not applied the commit must lose its votes. A rollback to a savepoint may
     // have released the first read.
     if (!is_shared_reader) TRY(read_all_rows(context, *table, ReadMode::kExclusive));
-    // The mark below exempts the commit from each earlier fence of the table (C1), so a write of
+    // The fence below exempts the commit from each earlier fence of the table (C1), so a write of
     // the table depends on a tree that only fences mark.
     if (!is_shared_reader && context.used_trees.has_written(*table))
       TRY(context.transaction->contains(kTableLockFenceTree, "", ReadMode::kValidated));
-    context.transaction->mark_schema_change(table->get_clustered_index().tree);
-    // A transaction that has read the table and changed no row of it depends only on the guard tree
-    // (W15). The mark would exempt a holder of that kind from a concurrent schema change (C1).
-    if (has_writes && !depends_on_guard_tree(context, *table))
-      context.transaction->mark_schema_change(get_table_guard_tree(id));
+    fence_table(*context.transaction, context.transaction_state.execution, id,
+                table->get_clustered_index().tree, /*fences_readers=*/has_writes);
   }
   return {};
 }

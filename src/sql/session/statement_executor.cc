@@ -83,7 +83,9 @@ Result<std::shared_ptr<PreparedStatement>> StatementExecutor::prepare_statement(
   if (statement->has_plan() || statement->find_parameterized_table_query() != nullptr) {
     TRY(transactions_.refresh_catalog());
   }
-  return PreparedStatement::create(std::move(statement), context_);
+  auto prepared = PreparedStatement::create(std::move(statement), context_);
+  if (!prepared) return transactions_.confirm_preparation_failure(std::move(prepared.error()));
+  return prepared;
 }
 
 Columns StatementExecutor::describe_result(const PreparedStatement& statement) const {
@@ -285,6 +287,12 @@ Result<std::uint64_t> StatementExecutor::send_rows(Portal& portal, std::uint64_t
       transactions_.has_snapshot()) {
     TRY(context_.transaction->confirm_statement());
   }
+  // ROLLBACK TO must succeed after a statement that has failed with unconfirmed reads.
+  if (transactions_.is_interactive() &&
+      portal.statement->get_parsed().find_utility<ast::SavepointCommand>() == nullptr) {
+    TRY(context_.transaction->confirm_result(
+        /*is_row_count=*/!portal.columns && portal.rows.get_changed_row_count() > 0));
+  }
   return row_count;
 }
 
@@ -369,7 +377,7 @@ Result<CommandTag> StatementExecutor::execute_copy(const ast::CopyStatement& sta
     TRY(prepare_write("COPY", classify_plan(*plan.query)));
     plan = TRY(plan_copy(statement, context_));
   }
-  if (follows_write) TRY(transactions_.move_snapshot(tag.name));
+  if (follows_write) TRY(transactions_.move_command_snapshot());
   context_.transaction_state.execution.has_read_tables = true;
   TRY(transactions_.record_plan(*plan.query));
   if (context_.transaction_state.imported_snapshot) {
@@ -405,7 +413,7 @@ Result<std::uint64_t> StatementExecutor::execute_copy_in(const ast::CopyStatemen
     input.rewind();
     const bool follows_write = context_.transaction_state.execution.has_writing_statement;
     TRY(prepare_write("COPY FROM"));
-    if (follows_write) TRY(transactions_.move_snapshot("COPY FROM"));
+    if (follows_write) TRY(transactions_.move_command_snapshot());
     const CopyPlan plan = TRY(plan_copy(statement, context_));
     // The client has sent its data for the columns that the table had at the start.
     if (!has_same_columns(plan, initial_plan) ||

@@ -43,6 +43,11 @@ bool is_loss(const Result<void>& result) {
   return !result && result.error()->code == ErrorCode::kSerializationFailure;
 }
 
+// Returns whether another catalog might have prevented an error with code.
+bool is_name_error(ErrorCode code) {
+  return code == ErrorCode::kInvalidSchemaName || get_sqlstate(code).starts_with("42");
+}
+
 Result<void> ignore_cancellation(Result<void> result) {
   if (!result && result.error()->code == ErrorCode::kQueryCanceled) return {};
   return result;
@@ -162,6 +167,9 @@ Result<void> TransactionController::take_snapshot(bool is_strong) {
     if (!options.continues_transaction) state_.replay_log.start_recording();
   }
   choose_conflict_policy(options);
+  state_.execution.has_lagging_snapshot =
+      !options.is_strong && !options.is_read_committed && options.imported_snapshot == nullptr &&
+      (!options.requires_current_data || state_.has_only_queries);
   // Each of its statements is then strong.
   options.is_strong &= !options.waits_for_rows || !options.is_read_committed;
   state_.release_count_at_start = context_.shared.outcomes.get_release_count();
@@ -183,6 +191,7 @@ Result<void> TransactionController::begin_statement(StatementKind kind, bool is_
   // The caller rejects the write, which must not end the renewal of snapshots.
   if (context_.settings.is_read_only()) kind = StatementKind::kRead;
   TRY(renew_snapshot(kind));
+  TRY(check_relation_moves(context_));
   state_.execution.has_writing_statement |= kind != StatementKind::kRead;
   state_.execution.has_lock_refusal = false;
   return validate_locks();
@@ -211,9 +220,7 @@ Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(PreparedS
     state_.execution.has_postponed_turn = false;
     if (follows_write && uses_snapshot()) {
       TRY(portals_.buffer_running_portals());
-      context_.used_trees.retain_snapshot(*context_.transaction);
-      TRY(context_.transaction->begin_query(
-          {.fingerprint = plan->fingerprint, .may_move = may_move_snapshot()}));
+      TRY(move_snapshot(/*may_share_sync_point=*/true));
     }
   } else if (std::exchange(state_.execution.has_postponed_turn, false) ||
              (plan->kind == StatementKind::kLocking && is_interactive() &&
@@ -224,13 +231,11 @@ Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(PreparedS
       context_.get_locks().record_outdated_search();
   } else if (follows_write && is_interactive() && uses_snapshot() &&
              get_options().is_read_committed) {
-    context_.used_trees.retain_snapshot(*context_.transaction);
-    TRY(context_.transaction->begin_query(
-        {.fingerprint = plan->fingerprint,
-         .may_move = may_move_snapshot(),
-         // NOWAIT fails on a row that has changed since the snapshot.
-         .is_strong = plan->kind == StatementKind::kLocking && has_nowait_lock(*plan->plan)}));
+    // NOWAIT fails on a row that has changed since the snapshot.
+    TRY(move_snapshot(plan->kind != StatementKind::kLocking || !has_nowait_lock(*plan->plan)));
   }
+  if (follows_write && is_interactive() && scans_virtual_table(*plan->plan))
+    TRY(context_.record_catalog_read());
   state_.execution.has_read_tables |= uses_snapshot();
   record_statement(plan->fingerprint);
   if (is_interactive()) {
@@ -250,22 +255,32 @@ Result<void> TransactionController::begin_table_lock() {
   const std::uint64_t fingerprint = std::hash<std::string_view>()("LOCK TABLE");
   record_statement(fingerprint);
   if (!follows_write || !is_interactive() || !get_options().is_read_committed) return {};
-  context_.used_trees.retain_snapshot(*context_.transaction);
-  return context_.transaction->begin_query(
-      {.fingerprint = fingerprint, .may_move = may_move_snapshot(), .is_strong = true});
+  return move_snapshot(/*may_share_sync_point=*/false);
 }
 
-Result<void> TransactionController::move_snapshot(std::string_view command) {
+Result<void> TransactionController::move_snapshot(bool may_share_sync_point) {
+  context_.used_trees.retain_snapshot(*context_.transaction);
+  const bool had_sync_point = state_.execution.has_sync_point;
+  TRY(context_.transaction->begin_query(
+      {.may_move = may_move_snapshot(),
+       .shares_sync_point = may_share_sync_point && had_sync_point}));
+  state_.execution.has_sync_point = true;
+  return {};
+}
+
+Result<void> TransactionController::move_command_snapshot() {
   if (!is_interactive() || !get_options().is_read_committed) return {};
   if (context_.row_waiter != nullptr) TRY(portals_.buffer_running_portals());
-  context_.used_trees.retain_snapshot(*context_.transaction);
-  // The command cannot be repeated, so it waits for the commits that precede it.
-  return context_.transaction->begin_query({.fingerprint = std::hash<std::string_view>()(command),
-                                            .may_move = may_move_snapshot(),
-                                            .is_strong = true});
+  return move_snapshot(/*may_share_sync_point=*/true);
 }
 
 Result<void> TransactionController::record_plan(const Plan& plan) {
+  if (state_.execution.has_lagging_snapshot && context_.settings.get_values().is_strong &&
+      !plan.accesses.empty()) [[unlikely]] {
+    return make_error(
+        ErrorCode::kActiveSqlTransaction,
+        "quorate.read_consistency = strong must be set before the first query of the transaction");
+  }
   const auto is_read = [](const RelationAccess& access) {
     return access.command != QueryCommand::kInsert;
   };
@@ -315,9 +330,10 @@ Result<void> TransactionController::load_snapshot_catalog() {
   Transaction& transaction = context_.get_shared_transaction();
   if (transaction.get_schema_version() == state_.execution.snapshot_schema_version) return {};
   const std::shared_ptr<const Catalog> old_catalog = context_.get_catalog();
+  const std::uint64_t old_schema_version = state_.execution.snapshot_schema_version;
   TRY(attach_transaction(transaction));
   state_.replay_log.stop_recording();
-  record_catalog_move(context_, *old_catalog);
+  record_catalog_move(context_, *context_.runner, *old_catalog, old_schema_version);
   undo_log_.attach_catalog();
   return {};
 }
@@ -372,10 +388,22 @@ bool TransactionController::renews_snapshot() const {
 
 Failure TransactionController::confirm_failure(Error failure) {
   if (is_interactive() && state_.execution.has_writing_statement && is_data_error(failure->code)) {
-    Result<void> confirmation = interactive_transaction_->confirm_statement();
+    Result<void> confirmation =
+        is_name_error(failure->code) ? context_.record_catalog_read() : Result<void>();
+    if (confirmation) confirmation = interactive_transaction_->confirm_statement();
     if (!confirmation) failure = std::move(confirmation.error());
   }
   return Failure(std::move(failure));
+}
+
+Failure TransactionController::confirm_preparation_failure(Error failure) {
+  if (!is_interactive() || renews_snapshot() || !get_options().is_read_committed ||
+      !is_name_error(failure->code)) {
+    return Failure(std::move(failure));
+  }
+  if (Result<void> result = begin_statement(StatementKind::kRead); !result)
+    return Failure(std::move(result.error()));
+  return confirm_failure(std::move(failure));
 }
 
 Result<void> TransactionController::refresh_catalog() {
@@ -501,7 +529,7 @@ Result<void> TransactionController::execute_savepoint_command(
   }
   if (statement.kind == Kind::kRelease) return undo_log_.release_savepoint(*index);
   undo_log_.roll_back_to(*index);
-  return publish_rollback(/*is_ending=*/false);
+  return {};
 }
 
 Result<std::size_t> TransactionController::create_savepoint(std::string name) {
@@ -539,7 +567,7 @@ Result<void> TransactionController::commit() {
 }
 
 Result<void> TransactionController::roll_back() {
-  Result<void> result = publish_rollback(/*is_ending=*/true);
+  Result<void> result = publish_rollback();
   // As in PostgreSQL, a client that never commits still consumes its slots. The retry of a
   // conflict needs the same changes, also after a ROLLBACK TO.
   const bool stores_positions =
@@ -550,13 +578,12 @@ Result<void> TransactionController::roll_back() {
 }
 
 // A rollback must succeed without a quorum.
-Result<void> TransactionController::publish_rollback(bool is_ending) {
+Result<void> TransactionController::publish_rollback() {
   if (!is_interactive() || !state_.execution.has_writing_statement || state_.has_lost ||
       !context_.shared.transaction_manager.is_available()) {
     return {};
   }
-  Result<void> result = context_.runner->publish_rollback(*interactive_transaction_, is_ending);
-  if (result && is_ending) result = fence_locked_tables(context_);
+  Result<void> result = fence_locked_tables(context_);
   state_.has_lost = !result && result.error()->code == ErrorCode::kSerializationFailure;
   return state_.has_lost ? std::move(result) : Result<void>();
 }
@@ -565,7 +592,7 @@ Result<void> TransactionController::fail(bool has_lost) {
   state_.has_lost |= has_lost;
   Result<void> result;
   if (!state_.execution.has_savepoint || state_.status == TransactionStatus::kIdle)
-    result = publish_rollback(/*is_ending=*/true);
+    result = publish_rollback();
   context_.freezer.record_statement_failure();
   if (!state_.execution.has_savepoint || state_.status == TransactionStatus::kIdle)
     close_slot_cursors(context_, /*stores_positions=*/false);

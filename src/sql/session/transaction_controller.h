@@ -35,6 +35,9 @@ class TransactionController {
   // Suspends the fiber after a forward step of the clock.
   void update_statement_timestamp();
 
+  // Call when a batch of requests has arrived.
+  void begin_batch() { state_.execution.has_sync_point = false; }
+
   // Call before each Batch::Segment. A new transaction gets the statement timestamp as its own.
   void begin_segment();
 
@@ -59,7 +62,7 @@ class TransactionController {
                                                   bool has_reading_arguments = false);
   // Call after begin_statement for a command that follows a write, and reads tables without
   // begin_query. Under READ COMMITTED, moves the snapshot as begin_query does.
-  Result<void> move_snapshot(std::string_view command);
+  Result<void> move_command_snapshot();
 
   // Ends the reservation for a loser's retry if fingerprint, which identifies the current
   // statement, shows another transaction. begin_query calls this.
@@ -90,6 +93,9 @@ class TransactionController {
   // Returns failure, or the conflict that replaces it if the current statement read stale data.
   Failure confirm_failure(Error failure);
 
+  // Likewise for a statement that could not be prepared, and so has not begun.
+  Failure confirm_preparation_failure(Error failure);
+
   // Brings the catalog of the context up to date without acquiring a snapshot.
   Result<void> refresh_catalog();
 
@@ -113,7 +119,7 @@ class TransactionController {
   // Ends the transaction, also on failure.
   Result<void> commit();
 
-  // Always ends the transaction. Fails as TransactionRunner::publish_rollback does.
+  // Always ends the transaction. Fails if a table has changed under its LOCK TABLE.
   Result<void> roll_back();
 
   // Reacts to a failed statement: leaves a block in the failed state, or rolls back. The error of
@@ -128,6 +134,8 @@ class TransactionController {
   [[nodiscard]] TransactionOptions get_options() const;
   // Returns whether no earlier or enclosing statement will read again.
   [[nodiscard]] bool may_move_snapshot() const;
+  // Requires a READ COMMITTED transaction that has written. See Transaction::begin_query.
+  Result<void> move_snapshot(bool may_share_sync_point);
   void choose_conflict_policy(TransactionOptions& options);
   [[nodiscard]] bool confirms_after_execution(const CachedPlan& plan) const;
   Result<void> run_until_confirmed(absl::FunctionRef<Result<void>()> execute, bool may_repeat,
@@ -157,7 +165,7 @@ class TransactionController {
   Result<void> finish_commit(Result<void> result);
   Result<void> commit_interactive();
   Result<void> replay_transaction(Error conflict);
-  Result<void> publish_rollback(bool is_ending);
+  Result<void> publish_rollback();
   // Discards the writes of an interactive transaction.
   void discard_transaction();
   void end_transaction(bool is_committed);

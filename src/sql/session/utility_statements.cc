@@ -107,6 +107,8 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::DdlStatement& s
   const bool is_standalone = is_standalone_;
   const bool follows_write = context_.transaction_state.execution.has_writing_statement;
   TRY(prepare_write(statement.tag));
+  // A statement with IF EXISTS or IF NOT EXISTS may change nothing.
+  if (!has_only_temporary_targets(context_, statement)) TRY(context_.record_catalog_read());
   TRY(check_used_expressions(context_, statement));
   TRY(fire_truncate_triggers(context_, statement, /*is_before=*/true));
   TRY(check_no_deferred_keys(context_, statement));
@@ -134,7 +136,7 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::DdlStatement& s
     if (plan->kind == StatementKind::kLocking && result.row_count == 0)
       TRY(context_.transaction->confirm_statement());
   } else {
-    if (creation != nullptr && follows_write) TRY(transactions_.move_snapshot(statement.tag));
+    if (creation != nullptr && follows_write) TRY(transactions_.move_command_snapshot());
     TRY(execute());
   }
   TRY(check_no_table_in_use(context_, *result.catalog));

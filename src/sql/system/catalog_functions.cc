@@ -74,6 +74,7 @@ Result<Value> evaluate_type_is_visible(StatementContext& context, Arguments argu
 }
 
 Result<Value> evaluate_to_regtype(StatementContext& context, Arguments arguments) {
+  TRY(context.record_catalog_read());
   Result<Value> type = parse_text({kRegtype}, arguments[0].get_string(), context.evaluation);
   if (!type && (type.error()->code == ErrorCode::kUndefinedObject ||
                 type.error()->code == ErrorCode::kInvalidSchemaName)) {

@@ -365,7 +365,6 @@ Result<void> TableWriter::insert_encoded_row(StatementContext& context,
   Transaction& transaction = *context.transaction;
   const bool is_generated = has_generated_key_ || has_key_from_sequence(context, *table_, row);
   if (!is_generated) {
-    transaction.record_row_lock(index.tree, row_key_, RowLockKind::kExplicitInsert);
     request_row_turn(context, *table_, index, row_key_, RowMode::kNoKeyUpdate);
   }
   if (TRY(is_generated || has_key_generator_
@@ -403,7 +402,6 @@ Result<void> TableWriter::remove_from_index(StatementContext& context, const Ind
   const std::optional<std::string_view> value =
       TRY(get_encoder(index).encode_entry(context, old_values_, row_key, old_index_key_));
   if (value && index.is_unique()) {
-    context.transaction->record_row_lock(index.tree, old_index_key_, RowLockKind::kUniqueErase);
     request_row_turn(context, *table_, index, old_index_key_, RowMode::kUpdate);
   }
   if (!value) return {};

@@ -109,7 +109,6 @@ std::span<const GuardedRow> LockGuards::RowList::compact_rows() {
 
 void LockGuards::record_lock(TreeId tree, std::string_view key, RowLockKind kind) {
   using enum RowLockKind;
-  if (kind == kUniqueErase || kind == kExplicitInsert) return;
   RowList& rows = kind == kShare || kind == kKeyShare ? shared_rows_ : unguarded_rows_;
   rows.add_row({tree, kind == kKeyShare || kind == kKeyUpdate,
                 make_row_lock_name(/*relation_id=*/0, key).key});

@@ -100,15 +100,14 @@ void TreeMaintainer::start() {
       return free_dropped_pages(transaction, kFreedPagesPerTransaction, &started_tree);
     };
     // This is a separate transaction, because it can lose to the users of other tables.
-    const auto erase_markers = [&](Runner& runner) {
+    const auto erase_guards = [&](Runner& runner) {
       if (started_tree == PageId::kNone) return;
-      count_failure(runner.run_maintenance({}, [&](PageTransaction& transaction) -> Result<void> {
-        TRY(erase_lock_guards(transaction, started_tree));
-        return erase_shared_lock_marker(transaction, started_tree);
+      count_failure(runner.run_maintenance({}, [&](PageTransaction& transaction) {
+        return erase_lock_guards(transaction, started_tree);
       }));
     };
     // A conflict means that another writer is doing this work.
-    free_unreachable_pages({.max_retries = 0}, free_pages, erase_markers);
+    free_unreachable_pages({.max_retries = 0}, free_pages, erase_guards);
   });
   fibers_.spawn([this] {
     free_unreachable_pages({}, [this](PageTransaction& transaction) {

@@ -263,7 +263,6 @@ Result<void> PageTransaction::log_shared_lock(TreeId tree, std::string_view key)
 
 Result<void> PageTransaction::apply_deferred_writes() {
   TRY(apply_deferred_entries());
-  TRY(shared_lock_markers_.add_to_attempt(*this));
   // Only a short one-shot execution is likely to see the newest versions of guards.
   if (observer_ != nullptr || is_long()) return guards_.add_to_outdated_attempt(*this);
   if (guards_.has_newer_guard()) return guards_.add_to_outdated_attempt(*this);
@@ -371,15 +370,12 @@ Result<void> PageTransaction::drop_tree(TreeId tree) {
 
 SavepointId PageTransaction::create_savepoint() {
   deferred_.create_savepoint();
-  const SavepointId savepoint = buffer_.create_savepoint();
-  shared_lock_markers_.create_savepoint(savepoint);
-  return savepoint;
+  return buffer_.create_savepoint();
 }
 
 void PageTransaction::roll_back_to(SavepointId savepoint) {
   deferred_.roll_back_to(savepoint);
   guards_.handle_rollback();
-  shared_lock_markers_.roll_back_to(savepoint);
   buffer_.roll_back_to(savepoint);
   finish_rollback();
 }

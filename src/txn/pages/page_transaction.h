@@ -6,7 +6,6 @@
 #include "btree/tree_size.h"
 #include "txn/freshness_check.h"
 #include "txn/locks/lock_guards.h"
-#include "txn/locks/shared_lock_markers.h"
 #include "txn/pages/deferred_writes.h"
 #include "txn/pages/page_spiller.h"
 #include "txn/pages/read_view.h"
@@ -103,7 +102,6 @@ class PageTransaction final : public Transaction, private PageSource {
                                   std::optional<std::string_view> key) override;
   void record_row_lock(TreeId tree, std::string_view key, RowLockKind kind) override {
     guards_.record_lock(tree, key, kind);
-    shared_lock_markers_.record_lock(tree, kind);
   }
   bool enforce_leaf_conflicts() override {
     rebaser_.reset();
@@ -216,13 +214,6 @@ class PageTransaction final : public Transaction, private PageSource {
     has_yielded_ = original.has_yielded_;
   }
 
-  // Call before the client learns that a one-shot execution has failed (W15). Returns
-  // whether a marker was late, so that the failure may depend on outdated rows.
-  Result<bool> publish_rollback(TransactionServices& services) {
-    shared_lock_markers_.roll_back_to(std::nullopt);
-    return shared_lock_markers_.commit_markers(services, *this);
-  }
-
   // Removes all writes, locks and savepoints.
   void discard_writes();
 
@@ -314,7 +305,6 @@ class PageTransaction final : public Transaction, private PageSource {
   PageSpiller spiller_;
   FreshnessCheck freshness_;
   LockGuards guards_;
-  SharedLockMarkers shared_lock_markers_;
   LeafObserver* observer_ = nullptr;
   std::unique_ptr<Rebaser> rebaser_;
   std::shared_ptr<const ChangeRecord> change_record_;

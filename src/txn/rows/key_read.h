@@ -41,8 +41,6 @@ struct KeyRead {
   bool is_written = false;
   // It is a kSkipping read that must miss no entry up to the commit.
   bool is_validated_search = false;
-  // It is a kSnapshot read that the commit does not validate. See plain_reads.h.
-  bool is_plain = false;
   // The commit validates it only against the transactions that had no row turns (Q4).
   bool is_protected = false;
   // Another transaction has written its leaf between the first write of this one and this read.
@@ -68,7 +66,7 @@ struct KeyRead {
     mode = std::min(mode, ReadMode::kSnapshot);
     on_leaf_conflict = LeafConflict::kIgnore;
     is_validated_search = false;
-    is_plain = is_protected = true;
+    is_protected = true;
   }
 
   [[nodiscard]] bool has_same_leaves(ReadView& later_view) const;

@@ -16,16 +16,7 @@ class ReadLog::LoggingCursor final : public Cursor {
   LoggingCursor(const LoggingCursor&) = delete;
   LoggingCursor& operator=(const LoggingCursor&) = delete;
 
-  // The transaction does not depend on the entries after the last one that it saw.
-  ~LoggingCursor() override {
-    if (!is_at_entry_ || !is_logged()) return;
-    KeyRange& range = log_.get_reads_from(number_).front().range;
-    if (direction_ == ScanDirection::kForward) {
-      range.end = get_next_key(cursor_->get_key());
-    } else {
-      range.begin = cursor_->get_key();
-    }
-  }
+  ~LoggingCursor() override { trim_logged_range(); }
 
   Result<bool> advance() override {
     if (log_.is_full()) [[unlikely]] {
@@ -33,6 +24,8 @@ class ReadLog::LoggingCursor final : public Cursor {
     }
     if (!is_logged()) [[unlikely]] {
       add_to_log();
+    } else if (number_ < log_.sealed_count_) [[unlikely]] {
+      log_remaining_range();
     }
     log_.current_number_ = number_;
     is_at_entry_ = false;
@@ -47,6 +40,35 @@ class ReadLog::LoggingCursor final : public Cursor {
   void add_to_log() {
     number_ = log_.get_next_number();
     log_.add_read(read_);
+  }
+
+  // The transaction does not depend on the entries after the last one that it saw.
+  void trim_logged_range() {
+    if (!is_at_entry_ || !is_logged()) return;
+    KeyRange& range = log_.get_reads_from(number_).front().range;
+    if (direction_ == ScanDirection::kForward) {
+      range.end = get_next_key(cursor_->get_key());
+    } else {
+      range.begin = cursor_->get_key();
+    }
+  }
+
+  void log_remaining_range() {
+    trim_logged_range();
+    const KeyRead& sealed = log_.get_reads_from(number_).front();
+    KeyRead remainder = read_;
+    // A rollback to a savepoint can have changed these.
+    remainder.mode = sealed.mode;
+    remainder.on_leaf_conflict = sealed.on_leaf_conflict;
+    // The cursor does not report its current leaf again.
+    if (!sealed.leaves.empty()) remainder.leaves = {sealed.leaves.back()};
+    if (is_at_entry_ && direction_ == ScanDirection::kForward) {
+      remainder.range.begin = cursor_->get_key();
+    } else if (is_at_entry_) {
+      remainder.range.end = get_next_key(cursor_->get_key());
+    }
+    number_ = log_.get_next_number();
+    log_.add_read(std::move(remainder));
   }
 
   [[nodiscard]] bool is_logged() const { return number_ >= log_.dropped_count_; }
@@ -81,6 +103,7 @@ void ReadLog::truncate_reads(std::uint64_t number) {
   for (; get_next_number() > number; reads_.pop_back()) {
     leaf_count_ -= std::min(leaf_count_, reads_.back().leaves.size());
   }
+  sealed_count_ = std::min(sealed_count_, number);
   end_read();
 }
 

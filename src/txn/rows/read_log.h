@@ -35,6 +35,11 @@ class ReadLog final : public PageTransaction::LeafObserver {
   // The leaves that are searched next belong to no read.
   void end_read() { current_number_.reset(); }
 
+  // Makes each open cursor log the rest of its range as a new read, so that a comparison of the
+  // reads so far need not be repeated.
+  void seal_reads() { sealed_count_ = get_next_number(); }
+  [[nodiscard]] std::uint64_t get_sealed_count() const { return sealed_count_; }
+
   void drop_reads();
   // Forgets the reads from number on, of which none may have been dropped or still be open.
   void truncate_reads(std::uint64_t number);
@@ -52,6 +57,7 @@ class ReadLog final : public PageTransaction::LeafObserver {
   std::vector<KeyRead> reads_;
   std::size_t leaf_count_ = 0;
   std::uint64_t dropped_count_ = 0;
+  std::uint64_t sealed_count_ = 0;
   std::optional<std::uint64_t> current_number_;
 };
 

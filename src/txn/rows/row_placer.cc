@@ -48,7 +48,6 @@ Result<void> isolate_row(const KeyRead& read, PageTransaction& target) {
 bool RowPlacer::is_atomic() const {
   std::size_t operation_count = writes_.size();
   for (const KeyRead& read : transaction_.get_reads()) {
-    if (read.is_plain && !read.is_protected && !transaction_.get_options().is_replayed) continue;
     operation_count += read.leaves.size() > 1 ? read.leaves.size() * kOperationsPerLeaf : 1;
   }
   return operation_count <= services_.limits.max_atomic_operation_count;
@@ -112,7 +111,6 @@ Result<void> RowPlacer::place_rows(PageTransaction& target) {
     return record_conflict(guard->first, guard->second);
   }
   TRY(confirm_snapshot_reads(target));
-  TRY(transaction_.confirm_plain_reads_in(target));
   for (const KeyRead& read : reads) {
     if (!is_replayed && read.on_leaf_conflict == kMoveToNewLeaf)
       TRY(move_generated_key(read, target));
@@ -144,7 +142,7 @@ Result<void> RowPlacer::check_reads(PageTransaction& target, bool requires_same_
     if (read.mode < ReadMode::kSnapshot) continue;
     // Derived writes depend only on point reads. A range may cover the rows of other lock holders.
     const bool may_locate_entry =
-        omits_leaf_check && read.kind != KeyRead::Kind::kRange && !read.is_plain;
+        omits_leaf_check && read.kind != KeyRead::Kind::kRange && !read.is_protected;
     if (may_locate_entry || compares_all_reads || read.mode > ReadMode::kSnapshot)
       TRY(check_keys(read, target));
   }
@@ -183,14 +181,19 @@ Result<void> RowPlacer::check_searches(PageTransaction& target, bool checks_all)
   return {};
 }
 
-Result<bool> RowPlacer::try_move_reads(PageTransaction& target) {
+Result<RowTransaction::MoveOutcome> RowPlacer::try_move_reads(PageTransaction& target) {
+  using enum RowTransaction::MoveOutcome;
   has_same_schema_ = true;
   repeats_reads_ = false;
   const TransactionOptions& options = transaction_.get_options();
   if (Result<void> result = check_reads(target, !options.is_read_committed || options.is_replayed);
       !result) {
-    if (conflict_) return false;
-    return Failure(std::move(result.error()));
+    if (!conflict_) return Failure(std::move(result.error()));
+    RowTransaction::LostRead lost_read{.tree = conflict_->tree, .leaf = conflict_->reason.page};
+    if (conflict_->queue_read != nullptr)
+      lost_read.queue_read_index = conflict_->queue_read - transaction_.get_reads().data();
+    transaction_.set_lost_read(lost_read);
+    return kConflict;
   }
   std::vector<std::pair<KeyRead*, PageRead>> new_leaves;
   for (KeyRead& read : transaction_.get_reads()) {
@@ -198,7 +201,7 @@ Result<bool> RowPlacer::try_move_reads(PageTransaction& target) {
         read.has_same_leaves(target.get_view())) {
       continue;
     }
-    if (read.kind == KeyRead::Kind::kRange) return false;
+    if (read.kind == KeyRead::Kind::kRange) return kRefused;
     const PageHandle leaf = TRY(find_position(target.get_view(), read.tree, read.range.begin)).page;
     new_leaves.emplace_back(&read,
                             PageRead{leaf.id, leaf.version, leaf.image->get_right_sibling()});
@@ -206,7 +209,7 @@ Result<bool> RowPlacer::try_move_reads(PageTransaction& target) {
   for (const auto& [read, leaf] : new_leaves) {
     read->leaves = {leaf};
   }
-  return true;
+  return kMoved;
 }
 
 // The checks of its row should already have failed the erase of an entry that another transaction

@@ -35,10 +35,12 @@ class RowPlacer {
   // The body of a one-shot transaction. Fails with kSerializationFailure after a conflict.
   Result<void> place_rows(PageTransaction& target);
 
-  // Returns whether the transaction can continue at the later, committed snapshot of target. If so,
-  // its locks and writes now name the leaves of that snapshot, and it must do so.
-  static Result<bool> try_move_reads(TransactionServices& services, RowTransaction& transaction,
-                                     PageTransaction& target) {
+  // Checks whether the transaction can continue at the later, committed snapshot of target. After
+  // kMoved, its locks and writes name the leaves of that snapshot, and it must do so. After
+  // kConflict, it has a lost read.
+  static Result<RowTransaction::MoveOutcome> try_move_reads(TransactionServices& services,
+                                                            RowTransaction& transaction,
+                                                            PageTransaction& target) {
     return RowPlacer(services, transaction, /*writes=*/{}).try_move_reads(target);
   }
 
@@ -68,7 +70,7 @@ class RowPlacer {
         view_(transaction.get_pages().get_view()),
         writes_(std::move(writes)) {}
 
-  Result<bool> try_move_reads(PageTransaction& target);
+  Result<RowTransaction::MoveOutcome> try_move_reads(PageTransaction& target);
   [[nodiscard]] bool has_unchecked_leaf(ReadView& new_view) const;
   void record_reads(Rebaser& rebaser) const;
   Result<void> check_reads(PageTransaction& target, bool requires_same_reads);

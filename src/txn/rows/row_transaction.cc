@@ -68,7 +68,7 @@ Result<void> RowTransaction::finish_statement() {
     const MonotonicTime now = services_.writer.get_context().get_time();
     if (!has_tried_to_write_ && !pages_->has_pages()) {
       TRY(renew_snapshot());
-    } else if (statement_count_ > 1 && !has_statement_snapshot_ &&
+    } else if (first_unconfirmed_read_ &&
                now - last_confirmation_time_ > services_.limits.confirmation_interval) {
       TRY(confirm_statement());
     }
@@ -84,7 +84,8 @@ Result<void> RowTransaction::begin_statement(StatementKind kind) {
   }
   // A client that got an error for a granted lock would never unlock. Its next statement can fail.
   if (kind != StatementKind::kAdvisoryLock) TRY(finish_statement());
-  if (++statement_count_ == 2 && !options_.is_serializable) {
+  ++statement_count_;
+  if ((statement_count_ == 2 && !options_.is_serializable) || omits_validation()) {
     first_read_of_second_statement_ = reads_.get_next_number();
   }
   // The sync point may include commits that were sent after the client had its first rows.
@@ -94,15 +95,15 @@ Result<void> RowTransaction::begin_statement(StatementKind kind) {
   follows_lock_ |= kind == StatementKind::kAdvisoryLock ||
                    (options_.is_read_committed && pages_->has_locked_rows());
   statement_kind_ = kind;
-  has_statement_snapshot_ = false;
-  plain_query_.reset();
+  has_tail_point_ = false;
+  if (kind == StatementKind::kAdvisoryLock) tail_point_expiry_time_ = MonotonicTime::min();
   waiting_.has_current_snapshot = moves_for_each_statement() && statement_count_ == 1 &&
                                   !pages_->get_freshness().is_unconfirmed();
   waiting_.protects_reads = false;
   waiting_.has_new_lock |= kind == StatementKind::kAdvisoryLock;
-  validates_later_reads_ |= kind >= StatementKind::kLocking;
   follows_write_ = has_tried_to_write_;
   follows_row_lock_ = has_row_lock_;
+  has_locking_statement_ |= kind >= StatementKind::kLocking;
   has_tried_to_write_ |= kind != StatementKind::kRead;
   return pages_->begin_statement(kind);
 }
@@ -112,60 +113,14 @@ std::unique_ptr<Transaction> RowTransaction::copy_snapshot() {
                                            Visibility::kCommitted, pages_->get_view().get_start());
 }
 
-Result<void> RowTransaction::commit_shared_lock_markers() {
-  if (!TRY(shared_lock_markers_.has_unmarked_lock(*pages_))) return {};
-  // The new markers would fail the commit of this transaction if it had plain reads.
-  validates_later_reads_ = true;
-  plain_query_.reset();
-  if (is_buffering_) {
-    for (KeyRead& read : get_reads()) {
-      if (!read.is_plain || read.is_protected || !read.has_same_leaves(pages_->get_view()))
-        continue;
-      read.is_plain = false;
-      read.mode = ReadMode::kValidated;
-    }
-    if (std::ranges::none_of(get_reads(), &KeyRead::is_plain))
-      shared_lock_markers_.clear_required_writes();
-  }
-  has_unconfirmed_late_marker_ |= TRY(shared_lock_markers_.commit_markers(
-      services_, *pages_, /*may_fail_target=*/is_buffering_ || has_duplicate_key_));
-  return {};
-}
-
-Result<void> RowTransaction::confirm_late_marker() {
-  if (!std::exchange(has_unconfirmed_late_marker_, false)) return {};
-  PROBE("txn.late_marker");
-  const SyncPointRef point = services_.sync_points.request_point();
-  TRY(fiber_.wait_for_round(point->round));
-  TRY(compare_reads(0, point, ReadMode::kSnapshot));
-  // The log then lacks some of the reads.
-  is_stale_ |= !is_buffering_ && (!is_logging() || reads_.get_next_number() > get_reads().size()) &&
-               !pages_->get_view().get_snapshot().includes(point->get_snapshot());
-  if (!is_stale_) return {};
-  return make_conflict_error("a concurrent change of a row that this transaction has used");
-}
-
-Result<void> RowTransaction::publish_rollback(bool is_ending) {
-  if (is_ending) {
-    shared_lock_markers_.roll_back_to(std::nullopt);
-    has_unconfirmed_late_marker_ |=
-        TRY(shared_lock_markers_.commit_markers(services_, *pages_, /*may_fail_target=*/true));
-  } else {
-    TRY(commit_shared_lock_markers());
-  }
-  return confirm_late_marker();
-}
-
 Result<void> RowTransaction::confirm_statement() {
-  TRY(commit_shared_lock_markers());
-  TRY(confirm_late_marker());
   if (is_buffering_ && (waiting_.is_in_repeatable_statement || waiting_.has_current_snapshot))
     return {};
   // The caller of an untracked scan accounts for missed writes only if it commits.
   TRY(confirm_reads(first_read_of_statement_, ReadMode::kUntracked));
-  if (statement_count_ > 1 && pages_->validates_all_reads() && !options_.is_serializable) {
+  if (statement_count_ > 1 && pages_->validates_all_reads() && !options_.is_serializable &&
+      !options_.is_read_committed) {
     // In PostgreSQL, this statement would have had a snapshot of its own.
-    last_confirmation_time_ = services_.writer.get_context().get_time();
     const SyncPointRef point = services_.sync_points.request_point();
     TRY(fiber_.wait_for_round(point->round));
     TRY(compare_reads(first_read_of_statement_, point, ReadMode::kSnapshot));
@@ -181,10 +136,10 @@ bool RowTransaction::has_buffered_work() {
 }
 
 void RowTransaction::mark_validated_reads() {
-  if (pages_->validates_all_reads() || validates_first_statement_) {
+  if ((pages_->validates_all_reads() && !omits_validation()) || validates_first_statement_) {
     for (KeyRead& read :
          reads_.get_reads_from(validates_first_statement_ ? 0 : first_read_of_second_statement_)) {
-      if (read.mode == ReadMode::kSnapshot && !read.is_plain) read.mode = ReadMode::kValidated;
+      if (read.mode == ReadMode::kSnapshot && !read.is_protected) read.mode = ReadMode::kValidated;
     }
   }
 }
@@ -223,13 +178,12 @@ Result<void> RowTransaction::finish_execution() {
   TRY(pages_->apply_deferred_writes());
   mark_validated_reads();
   mark_isolated_reads();
-  const bool is_placed = has_buffered_work();
-  is_stale_ |= TRY(
-      plain_reads_.remove_statements(is_placed ? PlainReads::Wait::kNo : PlainReads::Wait::kYes));
-  if (!is_placed) {
+  // The commit validates all reads of a replayed transaction, but not all of another.
+  if (!is_loser_replayed_) TRY(confirm_tail_reads());
+  tail_point_.reset();
+  first_unconfirmed_read_.reset();
+  if (!has_buffered_work()) {
     record_changed_leaf();
-    TRY(shared_lock_markers_.commit_markers(services_, *pages_));
-    TRY(confirm_plain_reads_in(*pages_));
     TRY(guards_.add_to_outdated_attempt(*pages_));
   }
   if (!has_tried_to_write_ && !has_buffered_work() && !pages_->has_pages()) return {};
@@ -237,23 +191,6 @@ Result<void> RowTransaction::finish_execution() {
   const bool can_vote = has_buffered_work() && freshness.has_all_reads() && !statement_point_;
   if (can_vote && !is_stale_ && !freshness.has_sync_point()) return {};
   return confirm_execution();
-}
-
-Result<void> RowTransaction::confirm_plain_reads_in(PageTransaction& target) {
-  if (!TRY(plain_reads_.try_validate_in(target))) {
-    is_stale_ |= TRY(plain_reads_.remove_statements(PlainReads::Wait::kYes));
-    if (is_stale_) return make_stale_error();
-  }
-  if (!TRY(shared_lock_markers_.add_to_attempt(target))) {
-    return make_conflict_error(
-        "the first shared lock on a table that this transaction has changed");
-  }
-  // Only a placement can be repeated after it has lost a vote on a plain read.
-  if (!TRY(shared_lock_markers_.lacks_outdated_read_record(target)) ||
-      (&target != pages_.get() && TRY(plain_reads_.try_validate_all_in(target)))) {
-    return {};
-  }
-  return shared_lock_markers_.add_outdated_read_records(target);
 }
 
 Result<void> RowTransaction::confirm_execution() {
@@ -265,7 +202,7 @@ Result<void> RowTransaction::confirm_execution() {
 
 Result<void> RowTransaction::confirm_reads(std::uint64_t first_number, ReadMode min_mode) {
   TRY(confirm_skipping_reads());
-  is_stale_ = is_stale_ || TRY(plain_reads_.has_stale_read(first_number));
+  TRY(confirm_tail_reads());
   FreshnessCheck& freshness = pages_->get_freshness();
   if (!freshness.is_unconfirmed()) return {};
   return compare_reads(first_number, TRY(freshness.wait_for_sync_point()), min_mode);
@@ -281,13 +218,16 @@ Result<void> RowTransaction::confirm_skipping_reads() {
 }
 
 Result<void> RowTransaction::compare_reads(std::uint64_t first_number, const SyncPointRef& point,
-                                           ReadMode min_mode, ReadMode max_mode) {
+                                           ReadMode min_mode, ReadMode max_mode,
+                                           bool is_tail_check) {
   ReadView& view = pages_->get_view();
   ReadView later_view(view, *point);
   const std::span<const KeyRead> reads = reads_.get_reads_from(first_number);
   const TreeKeySet untracked_keys = list_untracked_keys(reads);
   for (const KeyRead& read : reads) {
-    if (read.mode < min_mode || read.mode > max_mode || read.is_untracked_key() || read.is_plain)
+    if (read.mode < min_mode || read.mode > max_mode || read.is_untracked_key()) continue;
+    if (is_tail_check ? read.kind == KeyRead::Kind::kRange && read.leaves.empty()
+                      : read.is_protected)
       continue;
     // The committed pages of a tree that this transaction has created are its own spills.
     if (pages_->has_allocated(read.tree)) continue;
@@ -296,7 +236,11 @@ Result<void> RowTransaction::compare_reads(std::uint64_t first_number, const Syn
     is_stale_ |=
         point->get_schema_version() != get_schema_version() &&
         services_.writer.get_reader().has_tree_changed_since(read.tree, get_schema_version());
-    if (is_stale_ || read.has_same_leaves(later_view)) continue;
+    // The entries of a private leaf can come from a committed one that has changed.
+    const auto is_private = [&](const PageRead& leaf) { return pages_->has_allocated(leaf.page); };
+    if (is_stale_ ||
+        (read.has_same_leaves(later_view) && std::ranges::none_of(read.leaves, is_private)))
+      continue;
     is_stale_ = read.mode == ReadMode::kSkipping
                     ? TRY(read.find_missed_key(view, later_view, *this, untracked_keys)).has_value()
                     : TRY(read.find_changed_key(view, later_view, *this)).has_value();
@@ -323,7 +267,7 @@ bool RowTransaction::is_logging() {
 // While the transaction buffers, RowPlacer locks and validates. With kSkipping, pages_ only reports
 // the leaves. That suffices after a move, because move_to_pages then repeats the reads.
 ReadMode RowTransaction::get_page_mode(const KeyRead& read) const {
-  if (read.is_plain) return ReadMode::kSkipping;
+  if (read.is_protected) return ReadMode::kSkipping;
   if (is_buffering_) {
     return std::min(read.mode, has_advanced_snapshot_ ? ReadMode::kSkipping : ReadMode::kSnapshot);
   }
@@ -331,11 +275,9 @@ ReadMode RowTransaction::get_page_mode(const KeyRead& read) const {
 }
 
 void RowTransaction::request_statement_point(const KeyRead& read) {
-  if (read.is_plain && plain_query_) {
-    shared_lock_markers_.require_unmarked_writes();
-    if (!std::exchange(plain_query_->is_covered, true)) {
-      plain_reads_.add_statement(pages_, plain_query_->fingerprint, has_statement_snapshot_);
-    }
+  if (is_in_tail() && read.mode >= ReadMode::kSnapshot && !has_waiting_confirmation()) {
+    if (!has_tail_point_) request_tail_point();
+    record_unconfirmed_read();
   }
   if (read.mode != ReadMode::kSkipping || !follows_lock_ || statement_point_) return;
   statement_point_ = services_.sync_points.request_point();
@@ -344,12 +286,6 @@ void RowTransaction::request_statement_point(const KeyRead& read) {
 // Another transaction's lock on a row shows only in the version of its leaf.
 KeyRead RowTransaction::make_read(TreeId tree, KeyRead::Kind kind, ReadMode mode) {
   has_row_lock_ |= mode > ReadMode::kSnapshot;
-  validates_later_reads_ |= mode == ReadMode::kExclusive;
-  // The lookups of a writing statement are checks of constraints, or find rows that it changes.
-  // kPresence reads include the guards of the relations that the statement uses.
-  const bool is_plain = plain_query_ && mode == ReadMode::kSnapshot &&
-                        kind != KeyRead::Kind::kPresence &&
-                        (statement_kind_ == StatementKind::kRead || kind == KeyRead::Kind::kRange);
   const bool is_lock = mode == ReadMode::kExclusive ||
                        (mode == ReadMode::kValidated && kind == KeyRead::Kind::kValue);
   const bool is_protected = waiting_.protects_reads && is_buffering_ &&
@@ -359,7 +295,6 @@ KeyRead RowTransaction::make_read(TreeId tree, KeyRead::Kind kind, ReadMode mode
           .mode = mode,
           .on_leaf_conflict = is_lock ? kFail : kIgnore,
           .is_validated_search = is_later_search(mode),
-          .is_plain = is_plain || is_protected,
           .is_protected = is_protected};
 }
 
@@ -394,11 +329,6 @@ Result<std::optional<std::string_view>> RowTransaction::read_key(KeyRead read,
 Result<std::optional<std::string_view>> RowTransaction::get(TreeId tree, std::string_view key,
                                                             ReadMode mode) {
   TRY(enforce_limits());
-  // The client can act on a locked row before it rolls back.
-  if (statement_kind_ == StatementKind::kLocking && mode > ReadMode::kSnapshot) {
-    shared_lock_markers_.record_lock(tree, RowLockKind::kShare);
-    TRY(commit_shared_lock_markers());
-  }
   if (lookup_observer_ != nullptr && mode >= ReadMode::kSnapshot) {
     TRY(lookup_observer_->handle_lookup(*this, tree, key));
   }
@@ -452,28 +382,22 @@ Result<bool> RowTransaction::write_if(KeyRead read, std::string_view key,
     logged.mode = is_written ? ReadMode::kExclusive : ReadMode::kSnapshot;
     if (!is_written) logged.on_leaf_conflict = kIgnore;
   }
-  validates_later_reads_ |= is_written && !value;
   if (is_written) TRY(write_entry({.tree = tree, .key = key, .value = value, .is_row = true}));
   return is_written;
 }
 
 Result<bool> RowTransaction::insert(TreeId tree, std::string_view key, std::string_view value) {
   if (lookup_observer_ != nullptr) TRY(lookup_observer_->handle_lookup(*this, tree, key));
-  // A concurrent insertion of key sets a marker only when it is rolled back.
-  validates_later_reads_ = true;
   return insert_key(tree, key, value, kFail);
 }
 
 Result<bool> RowTransaction::insert_generated(TreeId tree, std::string_view key,
                                               std::string_view value) {
-  shared_lock_markers_.record_write(tree, SharedLockMarkers::RowKind::kNew);
   return insert_key(tree, key, value, kMoveToNewLeaf);
 }
 
 Result<bool> RowTransaction::insert_derived(TreeId tree, std::string_view key,
                                             std::string_view value) {
-  // As in insert. Only the entry of a unique index has a value.
-  validates_later_reads_ |= !value.empty();
   return insert_key(tree, key, value, kIgnore);
 }
 
@@ -486,15 +410,12 @@ Result<bool> RowTransaction::insert_key(TreeId tree, std::string_view key, std::
     reads_.end_read();
     return pages_->insert(tree, key, value);
   }
-  const bool is_inserted = TRY(write_if(
+  return write_if(
       {.tree = tree, .kind = KeyRead::Kind::kPresence, .on_leaf_conflict = on_leaf_conflict}, key,
-      /*expects_key=*/false, value));
-  has_duplicate_key_ |= !is_inserted;
-  return is_inserted;
+      /*expects_key=*/false, value);
 }
 
 Result<void> RowTransaction::put(TreeId tree, std::string_view key, std::string_view value) {
-  shared_lock_markers_.record_write(tree, SharedLockMarkers::RowKind::kExisting);
   TRY(write_if({.tree = tree, .on_leaf_conflict = kFail}, key, std::nullopt, value));
   return {};
 }
@@ -557,7 +478,6 @@ Result<void> RowTransaction::log_shared_locks(PageTransaction& target) const {
 }
 
 Result<TreeId> RowTransaction::create_tree() {
-  validates_later_reads_ = true;
   TRY(stop_buffering());
   return pages_->create_tree();
 }
@@ -568,13 +488,11 @@ Result<TreeId> RowTransaction::salvage_tree(TreeId tree) {
 }
 
 Result<void> RowTransaction::drop_tree(TreeId tree) {
-  validates_later_reads_ = true;
   TRY(stop_buffering());
   return pages_->drop_tree(tree);
 }
 
 void RowTransaction::mark_schema_change(TreeId tree) {
-  validates_later_reads_ = true;
   has_barrier_ |= tree == kBarrierTree;
   if (is_buffering_ && tree != kBarrierTree) {
     altered_trees_.push_back(tree);
@@ -620,7 +538,13 @@ Result<void> RowTransaction::stop_buffering() {
 Result<void> RowTransaction::move_to_pages() {
   PROBE("txn.stopped_buffering");
   // Otherwise pages_ has made these reads itself.
-  if (has_advanced_snapshot_) mark_validated_reads();
+  if (has_advanced_snapshot_) {
+    mark_validated_reads();
+    // A later lock makes pages_ validate these.
+    for (const KeyRead& read : reads_.get_reads_from(first_read_of_second_statement_)) {
+      if (statement_count_ > 1 && read.mode == ReadMode::kSnapshot) TRY(read.repeat_in(*pages_));
+    }
+  }
   for (const KeyRead& read : get_reads()) {
     if (read.mode > ReadMode::kSnapshot && !read.is_written) TRY(read.repeat_in(*pages_));
     if (read.is_validated_search || read.is_protected) TRY(read.validate_in(*pages_));
@@ -654,9 +578,7 @@ SavepointId RowTransaction::create_savepoint() {
   if (!is_buffering_) pages_->create_savepoint();
   savepoints_.push_back({reads_.get_next_number(), writes_.get_write_count(), altered_trees_.size(),
                          isolated_keys_.size(), shared_locks_.size(), key_locks_.size()});
-  const SavepointId savepoint{savepoints_.size() - 1};
-  shared_lock_markers_.create_savepoint(savepoint);
-  return savepoint;
+  return SavepointId{savepoints_.size() - 1};
 }
 
 // The reads stay, because the client may have seen their results. Only their locks are released.
@@ -669,7 +591,6 @@ void RowTransaction::roll_back_to(SavepointId savepoint) {
   shared_locks_.resize(target.shared_lock_count);
   key_locks_.resize(target.key_lock_count);
   guards_.handle_rollback();
-  shared_lock_markers_.roll_back_to(savepoint);
   if (isolated_keys_.size() > target.isolated_key_count) {
     absl::erase_if(isolated_keys_, [&](const auto& entry) {
       return entry.second.earlier_key_count >= target.isolated_key_count;

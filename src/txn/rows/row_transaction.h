@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "txn/locks/shared_row_locks.h"
-#include "txn/rows/plain_reads.h"
+#include "txn/rows/read_log.h"
 #include "txn/rows/row_buffer.h"
 
 namespace quorate {
@@ -26,6 +26,21 @@ class RowTransaction final : public Transaction {
     EntryStamp stamp;
     // Another transaction has written or exclusively locked the row between the snapshot and stamp.
     bool has_earlier_use = false;
+  };
+
+  enum class MoveOutcome : std::uint8_t {
+    kMoved,
+    // The commit would fail.
+    kConflict,
+    kRefused,
+  };
+
+  // What has prevented a move with kConflict.
+  struct LostRead {
+    TreeId tree = PageId::kNone;
+    PageId leaf = PageId::kNone;
+    // The index of RowPlacer::Conflict::queue_read in get_reads.
+    std::optional<std::size_t> queue_read_index;
   };
 
   class LookupObserver {
@@ -62,6 +77,7 @@ class RowTransaction final : public Transaction {
   Result<bool> try_replace_snapshot();
   std::unique_ptr<Transaction> copy_snapshot() override;
   Result<void> confirm_statement() override;
+  Result<void> confirm_result(bool is_row_count) override;
   // Also fails if an earlier statement has read stale data.
   Result<void> confirm_all_reads() {
     TRY(confirm_reads(0));
@@ -95,9 +111,6 @@ class RowTransaction final : public Transaction {
                                   std::optional<std::string_view> key) override;
   void record_row_lock(TreeId tree, std::string_view key, RowLockKind kind) override {
     guards_.record_lock(tree, key, kind);
-    shared_lock_markers_.record_lock(tree, kind);
-    validates_later_reads_ |=
-        kind == RowLockKind::kUniqueErase || kind == RowLockKind::kExplicitInsert;
   }
   bool enforce_leaf_conflicts() override {
     options_.is_replayed = false;
@@ -141,10 +154,7 @@ class RowTransaction final : public Transaction {
   }
   Result<void> check_for_interrupt() override { return pages_->check_for_interrupt(); }
 
-  // See TransactionRunner::publish_rollback.
-  Result<void> publish_rollback(bool is_ending);
-
-  // Gives kValidated to the plain reads that the commit validates.
+  // Gives kValidated to the kSnapshot reads that the commit validates.
   void mark_validated_reads();
 
   // Ends the execution. Fails with kSerializationFailure if it is stale (W10). If that is still
@@ -156,10 +166,6 @@ class RowTransaction final : public Transaction {
 
   // Likewise for the buffered calls of lock_key.
   Result<void> log_key_locks(PageTransaction& target) const;
-
-  // Makes target validate what the plain reads depend on, and set the markers of the shared locks.
-  // Fails with kSerializationFailure if a plain read is stale, or should have been validated.
-  Result<void> confirm_plain_reads_in(PageTransaction& target);
 
   // Waits for the sync point, and fails with kSerializationFailure if the execution was stale.
   Result<void> confirm_execution();
@@ -179,6 +185,8 @@ class RowTransaction final : public Transaction {
   [[nodiscard]] bool has_stale_search() const { return has_stale_search_; }
   // Of a transaction on private pages: a leaf for which KeyRead::follows_leaf_change was set.
   [[nodiscard]] std::optional<PageId> get_changed_leaf() const { return changed_leaf_; }
+  [[nodiscard]] const std::optional<LostRead>& get_lost_read() const { return lost_read_; }
+  void set_lost_read(const LostRead& read) { lost_read_ = read; }
   [[nodiscard]] bool validates_first_statement() const { return validates_first_statement_; }
   // Returns whether it has marked kBarrierTree.
   // Null if there is none. The PageTransaction that is committed must get it.
@@ -226,13 +234,6 @@ class RowTransaction final : public Transaction {
     std::size_t key_lock_count = 0;
   };
 
-  // The current statement, if it may have plain reads.
-  struct PlainQuery {
-    std::uint64_t fingerprint = 0;
-    // Its snapshot is strong, or plain_reads_ has the statement.
-    bool is_covered = false;
-  };
-
   [[nodiscard]] bool moves_for_each_statement() const {
     return options_.waits_for_rows && !waiting_.lacks_turn && options_.is_read_committed &&
            can_advance_snapshot();
@@ -241,19 +242,33 @@ class RowTransaction final : public Transaction {
   Result<bool> try_begin_waiting_query(const QueryOptions& query);
   [[nodiscard]] bool is_move_due();
   void mark_isolated_reads();
-  // Returns whether the transaction now reads the newest snapshot of the writer.
-  Result<bool> try_move_to_newest_snapshot();
-  Result<bool> try_move_to(std::shared_ptr<PageTransaction> newer);
+  // After kMoved, the transaction reads the newest snapshot of the writer.
+  Result<MoveOutcome> try_move_to_newest_snapshot();
+  Result<MoveOutcome> try_move_to(std::shared_ptr<PageTransaction> newer);
   // Sets KeyRead::follows_leaf_change for the logged write or lock of one key.
   Result<void> compare_with_first_snapshot(KeyRead& read);
   void record_changed_leaf();
   void set_snapshot(OpenSnapshot start, bool is_strong);
   Result<void> renew_snapshot();
   Result<void> finish_statement();
-  // Sets the markers at once, for a result on which the client can act without a commit.
-  Result<void> commit_shared_lock_markers();
-  // Fails with kSerializationFailure if a commit before a late marker has changed a result.
-  Result<void> confirm_late_marker();
+
+  // Returns whether the current statement follows the first write or lock under READ COMMITTED.
+  [[nodiscard]] bool is_in_tail() const {
+    return options_.is_read_committed && statement_count_ > 1;
+  }
+  // Returns whether no earlier statement has written or locked a row, so that PostgreSQL would have
+  // made nobody wait during the current one, and no statement has asked for a lock.
+  [[nodiscard]] bool omits_validation() const {
+    return options_.is_read_committed && is_buffering_ && !is_loser_replayed_ &&
+           !follows_row_lock_ && !has_locking_statement_;
+  }
+  // Returns whether WaitingStatement, or a round before the statement, confirms its reads.
+  [[nodiscard]] bool has_waiting_confirmation() const;
+  void request_tail_point();
+  void record_unconfirmed_read();
+  bool has_unconfirmed_reads();
+  // Sets is_stale_ if a read has missed a commit of tail_point_.
+  Result<void> confirm_tail_reads();
 
   [[nodiscard]] bool is_logging();
   [[nodiscard]] bool reads_buffer() const {
@@ -285,9 +300,11 @@ class RowTransaction final : public Transaction {
   Result<void> move_to_pages();
 
   // Sets is_stale_ if a read from first_number on, with a mode from min_mode to max_mode, gives
-  // another result at point.
+  // another result at point. is_tail_check includes the protected reads, and omits the scans that
+  // have not started.
   Result<void> compare_reads(std::uint64_t first_number, const SyncPointRef& point,
-                             ReadMode min_mode, ReadMode max_mode = ReadMode::kExclusive);
+                             ReadMode min_mode, ReadMode max_mode = ReadMode::kExclusive,
+                             bool is_tail_check = false);
   Result<void> confirm_skipping_reads() override;
   Result<void> confirm_reads(std::uint64_t first_number, ReadMode min_mode = ReadMode::kSkipping);
   Failure make_stale_error();
@@ -295,6 +312,8 @@ class RowTransaction final : public Transaction {
   TransactionServices& services_;
   ClientFiber& fiber_;
   TransactionOptions options_;
+  // Unlike options_.is_replayed, it stays set after enforce_leaf_conflicts.
+  bool is_loser_replayed_ = options_.is_replayed;
   std::shared_ptr<PageTransaction> pages_;
   std::shared_ptr<const ChangeRecord> change_record_;
   // The snapshot at which the page checks start, if begin_query has replaced it in pages_.
@@ -305,9 +324,9 @@ class RowTransaction final : public Transaction {
   // The last leaf that was found to be the same in pages_ and first_pages_.
   PageId unchanged_leaf_ = PageId::kNone;
   std::optional<PageId> changed_leaf_;
+  std::optional<LostRead> lost_read_;
 
   ReadLog reads_;
-  PlainReads plain_reads_{services_, fiber_, reads_};
   std::shared_ptr<const SearchFilter> search_filter_;
   RowBuffer writes_;
   std::vector<TreeId> altered_trees_;
@@ -320,20 +339,22 @@ class RowTransaction final : public Transaction {
   // Since the snapshot was taken.
   std::size_t statement_count_ = 0;
   std::uint64_t first_read_of_statement_ = 0;
+  // Under READ COMMITTED, the statements count from the first that writes or locks a row.
   std::uint64_t first_read_of_second_statement_ = 0;
   bool validates_first_statement_ = false;
   // Because of an earlier lock, the statement keeps the snapshot but must not miss later commits.
   bool follows_lock_ = false;
   bool has_advanced_snapshot_ = false;
   StatementKind statement_kind_ = StatementKind::kRead;
-  // begin_query has given the current statement the newest snapshot of the writer.
-  bool has_statement_snapshot_ = false;
-  std::optional<PlainQuery> plain_query_;
-  // It holds a lock for which PostgreSQL may block others without a trace here, so no later read is
-  // plain: that of a locking clause, an erased key, a client-chosen key or a schema change.
-  bool validates_later_reads_ = false;
-  // An insertion has found its key.
-  bool has_duplicate_key_ = false;
+  // The reads of the tail must miss no commit of this point (W15). Null if the snapshot has them
+  // all.
+  SyncPointRef tail_point_;
+  // tail_point_ applies to the current statement.
+  bool has_tail_point_ = false;
+  // Until this time, it can apply to a query with QueryOptions::shares_sync_point too.
+  MonotonicTime tail_point_expiry_time_ = MonotonicTime::min();
+  // The reads from this one on have yet to be compared with tail_point_.
+  std::optional<std::uint64_t> first_unconfirmed_read_;
   // Set while the kSkipping reads of such a statement are unconfirmed.
   SyncPointRef statement_point_;
   MonotonicTime last_confirmation_time_;
@@ -345,15 +366,14 @@ class RowTransaction final : public Transaction {
   bool has_row_lock_ = false;
   // That was so before the current statement.
   bool follows_row_lock_ = false;
+  bool has_locking_statement_ = false;
   bool is_stale_ = false;
   bool has_stale_search_ = false;
-  bool has_unconfirmed_late_marker_ = false;
   absl::btree_map<TreeKey, IsolatedKey> isolated_keys_;
   std::vector<SharedRowLock> shared_locks_;
   std::vector<TreeKey> key_locks_;
   WaitingState waiting_;
   LockGuards guards_{services_, fiber_};
-  SharedLockMarkers shared_lock_markers_;
 };
 
 }  // namespace quorate

@@ -3,6 +3,7 @@
 #include "base/probe.h"
 #include "btree/range_comparison.h"
 #include "btree/search.h"
+#include "txn/conflict_error.h"
 #include "txn/rows/row_placer.h"
 
 namespace quorate {
@@ -16,25 +17,83 @@ constexpr Duration kMoveIntervalPerRead = std::chrono::microseconds(2);
 }  // namespace
 
 Result<void> RowTransaction::begin_query(const QueryOptions& query) {
-  if (!options_.is_read_committed || statement_count_ == 1 || !is_logging()) return {};
-  if (moves_for_each_statement() && TRY(try_begin_waiting_query(query))) return {};
-  const std::size_t statement_count = plain_reads_.get_statement_count();
-  if (const std::size_t limit = services_.limits.max_unconfirmed_statement_count;
-      query.may_move && statement_count >= limit) {
-    is_stale_ |= TRY(plain_reads_.remove_statements(
-        statement_count < 2 * limit ? PlainReads::Wait::kNo : PlainReads::Wait::kYes));
-  }
-  bool is_strong = false;
-  if (query.may_move && can_advance_snapshot()) {
-    is_strong = query.is_strong || (!validates_later_reads_ &&
-                                    services_.sync_policy.is_stale_query(query.fingerprint));
-    if (is_strong) TRY(fiber_.synchronize());
-    if (is_strong || is_move_due()) has_statement_snapshot_ = TRY(try_move_to_newest_snapshot());
-  }
-  if (validates_later_reads_ || TRY(shared_lock_markers_.has_marked_write(pages_->get_view())))
+  if (!is_in_tail() || !is_logging()) return {};
+  if (moves_for_each_statement() && TRY(try_begin_waiting_query(query))) {
+    tail_point_expiry_time_ = MonotonicTime::min();
     return {};
-  plain_query_ = {.fingerprint = query.fingerprint,
-                  .is_covered = is_strong && has_statement_snapshot_};
+  }
+  const NodeContext& context = services_.writer.get_context();
+  const bool is_shared = query.shares_sync_point && context.get_time() < tail_point_expiry_time_;
+  has_tail_point_ = true;
+  if (!is_shared) {
+    request_tail_point();
+    TRY(fiber_.wait_for_round(tail_point_->round));
+    tail_point_expiry_time_ = context.get_time() + services_.limits.max_sync_point_age;
+  }
+  if (!query.may_move || !can_advance_snapshot() || !is_move_due()) return {};
+  const MoveOutcome outcome = TRY(try_move_to_newest_snapshot());
+  if (outcome == MoveOutcome::kConflict && !is_loser_replayed_) {
+    PROBE("txn.lost_before_statement");
+    return make_conflict_error("a concurrent update of a row that this transaction has used");
+  }
+  if (outcome == MoveOutcome::kMoved && !is_shared) tail_point_.reset();
+  return {};
+}
+
+// A later point is a stricter check of the reads that are still unconfirmed.
+void RowTransaction::request_tail_point() {
+  tail_point_ = services_.sync_points.request_point();
+  has_tail_point_ = true;
+}
+
+bool RowTransaction::has_waiting_confirmation() const {
+  const bool precedes_execution =
+      waiting_.is_repeatable && !waiting_.is_in_statement && moves_for_each_statement();
+  return is_buffering_ && (precedes_execution || waiting_.is_in_repeatable_statement ||
+                           waiting_.has_current_snapshot);
+}
+
+void RowTransaction::record_unconfirmed_read() {
+  if (tail_point_ && !first_unconfirmed_read_)
+    first_unconfirmed_read_ = std::max(first_read_of_statement_, reads_.get_sealed_count());
+}
+
+// An open cursor can have read on without a call of this transaction.
+bool RowTransaction::has_unconfirmed_reads() {
+  if (reads_.get_next_number() > std::max(first_read_of_statement_, reads_.get_sealed_count()) &&
+      !has_waiting_confirmation()) {
+    record_unconfirmed_read();
+  }
+  return first_unconfirmed_read_.has_value();
+}
+
+Result<void> RowTransaction::confirm_tail_reads() {
+  if (!tail_point_ || !has_unconfirmed_reads()) return {};
+  TRY(fiber_.wait_for_round(tail_point_->round));
+  last_confirmation_time_ = services_.writer.get_context().get_time();
+  if (pages_->get_view().get_snapshot().includes(tail_point_->get_snapshot())) {
+    tail_point_.reset();
+    first_unconfirmed_read_.reset();
+    return {};
+  }
+  PROBE("txn.compared_tail_reads");
+  TRY(compare_reads(first_unconfirmed_read_.value_or(0), tail_point_, ReadMode::kSnapshot,
+                    ReadMode::kExclusive, /*is_tail_check=*/true));
+  reads_.seal_reads();
+  first_unconfirmed_read_.reset();
+  return {};
+}
+
+Result<void> RowTransaction::confirm_result(bool is_row_count) {
+  if (!is_in_tail()) return {};
+  // The replay compares the row count. A failure here would prevent it.
+  if (is_row_count && is_loser_replayed_) {
+    first_unconfirmed_read_.reset();
+    reads_.seal_reads();
+  }
+  TRY(confirm_skipping_reads());
+  TRY(confirm_tail_reads());
+  if (is_stale_) return make_stale_error();
   return {};
 }
 
@@ -53,7 +112,7 @@ Result<bool> RowTransaction::try_begin_waiting_query(const QueryOptions& query) 
     return true;
   }
   TRY(fiber_.synchronize());
-  if (!TRY(try_move_to_newest_snapshot())) return false;
+  if (TRY(try_move_to_newest_snapshot()) != MoveOutcome::kMoved) return false;
   follows_lock_ = false;
   waiting_.has_current_snapshot = true;
   waiting_.protects_reads = statement_kind_ == StatementKind::kRead && !waiting_.has_table_lock &&
@@ -61,13 +120,19 @@ Result<bool> RowTransaction::try_begin_waiting_query(const QueryOptions& query) 
   return true;
 }
 
-Result<bool> RowTransaction::try_move_to_newest_snapshot() {
+Result<RowTransaction::MoveOutcome> RowTransaction::try_move_to_newest_snapshot() {
+  using enum MoveOutcome;
+  // A move compares all reads of a replayed transaction, but not all of another.
+  if (!is_loser_replayed_) TRY(confirm_tail_reads());
   std::optional<OpenSnapshot> snapshot = services_.writer.get_reader().try_open_snapshot();
-  if (!snapshot) return false;
+  if (!snapshot) return kRefused;
   last_move_time_ = snapshot->start_time;
   const ReadView& view = pages_->get_view();
-  if (view.get_snapshot().includes(snapshot->state->snapshot)) return true;
-  if (!snapshot->state->snapshot.includes(view.get_snapshot())) return false;
+  if (view.get_snapshot().includes(snapshot->state->snapshot)) {
+    first_unconfirmed_read_.reset();
+    return kMoved;
+  }
+  if (!snapshot->state->snapshot.includes(view.get_snapshot())) return kRefused;
   TransactionOptions options = options_;
   // The first snapshot has confirmed the transaction (W10).
   options.is_strong = true;
@@ -76,30 +141,38 @@ Result<bool> RowTransaction::try_move_to_newest_snapshot() {
                                                  std::move(*snapshot));
   newer->get_view().include_commits_of(view);
   std::shared_ptr<PageTransaction> older = pages_;
-  if (!TRY(try_move_to(std::move(newer)))) return false;
+  if (const MoveOutcome outcome = TRY(try_move_to(std::move(newer))); outcome != kMoved)
+    return outcome;
   PROBE("txn.statement_snapshot");
   if (!first_pages_ && !options_.waits_for_rows) first_pages_ = std::move(older);
-  return true;
+  return kMoved;
 }
 
 // The commit compares the new snapshot with the newest pages. The same checks between the old and
 // the new snapshot complete that comparison (W11).
-Result<bool> RowTransaction::try_move_to(std::shared_ptr<PageTransaction> newer) {
+Result<RowTransaction::MoveOutcome> RowTransaction::try_move_to(
+    std::shared_ptr<PageTransaction> newer) {
+  using enum MoveOutcome;
   if (is_stale_ || pages_->has_writer_recovered() ||
       newer->get_schema_version() != get_schema_version()) {
-    return false;
+    return kRefused;
   }
   reads_.end_read();
   mark_validated_reads();
   mark_isolated_reads();
-  if (!TRY(RowPlacer::try_move_reads(services_, *this, *newer))) return false;
+  if (const MoveOutcome outcome = TRY(RowPlacer::try_move_reads(services_, *this, *newer));
+      outcome != kMoved) {
+    return outcome;
+  }
   newer->inherit_statements(*pages_);
   newer->make_interactive(reads_);
   pages_ = std::move(newer);
   unchanged_leaf_ = PageId::kNone;
   has_advanced_snapshot_ = true;
   last_confirmation_time_ = pages_->get_start_time();
-  return true;
+  first_unconfirmed_read_.reset();
+  lost_read_.reset();
+  return kMoved;
 }
 
 bool RowTransaction::can_replace_snapshot() {
@@ -125,7 +198,7 @@ Result<bool> RowTransaction::try_replace_snapshot() {
     }
   }
   std::shared_ptr<PageTransaction> older = pages_;
-  if (!TRY(try_move_to(std::move(newer)))) return false;
+  if (TRY(try_move_to(std::move(newer))) != MoveOutcome::kMoved) return false;
   PROBE("txn.replaced_snapshot_after_turn");
   replaced_pages_ = std::move(older);
   return true;
@@ -140,12 +213,14 @@ Result<bool> RowTransaction::advance_snapshot(bool may_move) {
   TRY(fiber_.wait_until_available());
   TransactionOptions options = options_;
   options.is_strong = true;
-  if (!TRY(try_move_to(
-          std::make_shared<PageTransaction>(services_, fiber_, options, Visibility::kCommitted)))) {
+  if (TRY(try_move_to(std::make_shared<PageTransaction>(
+          services_, fiber_, options, Visibility::kCommitted))) != MoveOutcome::kMoved) {
     return false;
   }
   PROBE("txn.advanced_snapshot");
   first_pages_.reset();
+  tail_point_.reset();
+  has_tail_point_ = true;
   follows_lock_ = false;
   return !follows_write_;
 }

@@ -37,7 +37,6 @@ WaitingStatement::WaitingStatement(RowWaiter& waiter, Transaction& transaction, 
       rows_(dynamic_cast<RowTransaction&>(transaction)),
       options_(options),
       first_read_number_(rows_.reads_.get_next_number()),
-      initial_markers_(rows_.shared_lock_markers_),
       has_current_snapshot_(rows_.waiting_.has_current_snapshot) {
   waiter.begin_statement();
   rows_.waiting_.is_in_statement = true;
@@ -121,7 +120,7 @@ Result<bool> WaitingStatement::confirm_execution(RowWaitOptions wait_options) {
 Result<void> WaitingStatement::prepare_side_effect(const RowWaitOptions& wait_options) {
   if (is_repeatable() && (!has_current_snapshot_ || waiter_.lacks_turns() || may_precede_holder()))
     return make_restart_error("the turns of its rows, or a current snapshot");
-  options_.is_repeatable = false;
+  options_.is_repeatable = rows_.waiting_.is_in_repeatable_statement = false;
   if (waiter_.lacks_turns()) TRY(confirm_execution(wait_options));
   return {};
 }
@@ -166,7 +165,7 @@ Result<bool> WaitingStatement::has_changed_read(bool compares_all_reads) const {
   return false;
 }
 
-// As in the default mode, the plain reads of the first writing statement are not validated.
+// As in the default mode, the unlocked reads of the first writing statement are not validated.
 Result<void> WaitingStatement::protect_reads() const {
   for (KeyRead& read : get_reads()) {
     if (is_guard_read(read)) continue;
@@ -195,11 +194,9 @@ Result<void> WaitingStatement::restart_execution(absl::FunctionRef<void()> undo_
   }
   undo_writes();
   begin_execution();
-  // No client has seen the results of that execution.
-  rows_.shared_lock_markers_ = initial_markers_;
   if (!std::exchange(has_current_snapshot_, true)) TRY(rows_.fiber_.synchronize());
   TRY(rows_.fiber_.wait_until_available());
-  if (!TRY(rows_.try_move_to_newest_snapshot()))
+  if (TRY(rows_.try_move_to_newest_snapshot()) != RowTransaction::MoveOutcome::kMoved)
     return make_conflict_error("a concurrent schema change, or an update that did not wait");
   rows_.pages_->get_freshness().set_fresh();
   return {};

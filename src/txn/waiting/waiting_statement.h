@@ -1,6 +1,6 @@
 #pragma once
 
-#include "txn/locks/shared_lock_markers.h"
+#include "txn/transaction.h"
 #include "txn/waiting/row_waiter.h"
 
 namespace quorate {
@@ -64,7 +64,6 @@ class WaitingStatement {
   std::uint64_t first_read_number_;
   // That of rows_ at the start of the execution.
   std::size_t statement_count_ = 0;
-  SharedLockMarkers initial_markers_;
   // The snapshot has every commit that was acknowledged before the statement.
   bool has_current_snapshot_;
 };

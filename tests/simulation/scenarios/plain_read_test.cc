@@ -9,11 +9,8 @@ class PlainReadTest : public KeyValueScenario {
  protected:
   enum class RivalTime : std::uint8_t { kBeforeQuery, kAfterQuery };
 
-  // On writer A, writes one tree and then runs query. Writer B commits rival meanwhile, and
-  // after_rival runs before writer A resumes.
-  Outcome run_with_rival(
-      StatementKind kind, const Body& query, RivalTime time, const Body& rival,
-      absl::FunctionRef<void()> after_rival = [] {}) {
+  // On writer A, writes one tree and then runs query. Writer B commits rival meanwhile.
+  Outcome run_with_rival(StatementKind kind, const Body& query, RivalTime time, const Body& rival) {
     bool is_paused = false;
     const auto pause_at = [&](RivalTime current_time) {
       is_paused = current_time == time;
@@ -26,8 +23,10 @@ class PlainReadTest : public KeyValueScenario {
       TRY(transaction.put(get_tree(0), "written", ""));
       pause_at(RivalTime::kBeforeQuery);
       TRY(transaction.begin_statement(kind));
-      TRY(transaction.begin_query({.may_move = true}));
+      TRY(transaction.begin_query({.may_move = may_move_}));
       TRY(query(transaction));
+      TRY(transaction.confirm_result(/*is_row_count=*/false));
+      has_result_ = true;
       sleep_fiber(10ms);
       pause_at(RivalTime::kAfterQuery);
       return {};
@@ -37,41 +36,8 @@ class PlainReadTest : public KeyValueScenario {
     wait_until([&] { return is_paused; });
     commit(kWriterB, plan_one_shot(rival));
     run_for(delay_after_rival_);
-    after_rival();
     is_paused = false;
     return wait_for_outcome(transaction);
-  }
-
-  // After the query of writer A and the commit of rival, writer C updates the row that writer A has
-  // written. Writer A commits, and writer C rolls back. Returns the result of that rollback.
-  Result<void> roll_back_concurrent_update(const Body& rival) {
-    bool has_written = false;
-    bool may_roll_back = false;
-    std::optional<Result<void>> result;
-    WriterProcess& writer = *get_cluster().find_writer(kWriterC);
-    const auto update_and_roll_back = [&]() -> Result<void> {
-      const auto runner = writer.engine.create_runner();
-      const auto transaction =
-          TRY(runner->begin({.is_read_committed = true, .requires_current_data = true}));
-      TRY(transaction->begin_statement(StatementKind::kWrite));
-      transaction->record_row_lock(get_tree(0), "written", RowLockKind::kUpdate);
-      TRY(transaction->put(get_tree(0), "written", "rolled back"));
-      has_written = true;
-      while (!may_roll_back) {
-        sleep_fiber(100us);
-      }
-      return runner->publish_rollback(*transaction, /*is_ending=*/true);
-    };
-    const auto start_update = [&] {
-      writer.clients.spawn([&] { result = update_and_roll_back(); });
-      wait_until([&] { return has_written; });
-    };
-    EXPECT_EQ(run_with_rival(StatementKind::kRead, read_total, RivalTime::kAfterQuery, rival,
-                             start_update),
-              Outcome::kCommitted);
-    may_roll_back = true;
-    wait_until([&] { return result.has_value(); });
-    return std::move(result).value_or(Result<void>());
   }
 
   static Result<void> read_total(Transaction& transaction) {
@@ -84,18 +50,36 @@ class PlainReadTest : public KeyValueScenario {
   }
 
   Duration delay_after_rival_ = 20ms;
+  bool may_move_ = true;
+  // The query of writer A has been confirmed.
+  bool has_result_ = false;
 };
 
-TEST_F(PlainReadTest, LaterCommitMayChangeTheResult) {
+TEST_F(PlainReadTest, LaterChangeOfTheResultFailsTheCommit) {
   EXPECT_EQ(run_with_rival(StatementKind::kRead, read_total, RivalTime::kAfterQuery, write_total),
+            Outcome::kFailed);
+}
+
+TEST_F(PlainReadTest, QuerySeesAnEarlierCommitThatItsWriterHasNotReceived) {
+  drop<ChosenEntry>({kWriterB}, {kWriterA});
+  delay_after_rival_ = 0ms;
+  std::string total;
+  const Body query = [&](Transaction& transaction) -> Result<void> {
+    total = TRY(read_key(transaction, get_tree(1), "total"));
+    return {};
+  };
+  EXPECT_EQ(run_with_rival(StatementKind::kRead, query, RivalTime::kBeforeQuery, write_total),
             Outcome::kCommitted);
+  EXPECT_EQ(total, "1");
 }
 
 TEST_F(PlainReadTest, MissedEarlierCommitFailsTheTransaction) {
   drop<ChosenEntry>({kWriterB}, {kWriterA});
   delay_after_rival_ = 0ms;
+  may_move_ = false;
   EXPECT_EQ(run_with_rival(StatementKind::kRead, read_total, RivalTime::kBeforeQuery, write_total),
             Outcome::kFailed);
+  EXPECT_FALSE(has_result_);
 }
 
 TEST_F(PlainReadTest, SharedLockOfTheWrittenTreeFailsTheTransaction) {
@@ -105,17 +89,6 @@ TEST_F(PlainReadTest, SharedLockOfTheWrittenTreeFailsTheTransaction) {
   };
   EXPECT_EQ(run_with_rival(StatementKind::kRead, read_total, RivalTime::kAfterQuery, rival),
             Outcome::kFailed);
-}
-
-TEST_F(PlainReadTest, FirstRollbackFailsAfterACommitWithAnOutdatedRead) {
-  const Result<void> result = roll_back_concurrent_update(write_total);
-  ASSERT_FALSE(result);
-  EXPECT_EQ(result.error()->code, ErrorCode::kSerializationFailure);
-}
-
-TEST_F(PlainReadTest, FirstRollbackSucceedsAfterACommitWithACurrentRead) {
-  EXPECT_TRUE(roll_back_concurrent_update(
-      [](Transaction& transaction) { return transaction.put(get_tree(2), "unread", ""); }));
 }
 
 TEST_F(PlainReadTest, NewSnapshotSupersedesAnIncludedPendingCommit) {

@@ -35,7 +35,7 @@ Result<void> combine_writes(SqlClient& client, const SqlDataset& dataset) {
   });
 }
 
-// The clock arms the guards of the earlier locks (W14), and the count can be a plain read (W15).
+// The clock arms the guards of the earlier locks (W14), and the count is a validated read (W15).
 Result<void> read_between_writes(SqlClient& client, const SqlDataset& dataset) {
   return client.run_transaction([&]() -> Result<void> {
     TRY(run_write_program(client, dataset));

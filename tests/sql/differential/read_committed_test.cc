@@ -182,7 +182,7 @@ TEST_F(ReadCommittedTest, CommittedTransactionsHaveResultsThatPostgresAllows) {
   constexpr int kScheduleCount = 3000;
   int double_commit_count = 0;
   for (int schedule = 0; schedule < kScheduleCount; ++schedule) {
-    // New trees have no markers of shared locks, so the reads after a write are plain again.
+    // New trees have all rows on one leaf again.
     if (schedule % 2 == 0) session_.run_statements("TRUNCATE invoice, line, report");
     session_.run_statements(kReset);
     std::vector<Client> clients = run_random_schedule();

@@ -104,8 +104,10 @@ TEST_F(CurrentWriteTest, BlockThatOnlyReadsCommits) {
 
 TEST_F(CurrentWriteTest, ReadCommittedSeesEachCommitUntilItWrites) {
   session_.run_statements("BEGIN ISOLATION LEVEL READ COMMITTED; SAVEPOINT start");
-  EXPECT_THAT(session_.select_rows("TABLE parcel"), has_responses("1|new"));
-  peer_.run_statements("ALTER TABLE parcel ADD weight int; UPDATE parcel SET weight = 3");
+  session_.run_statements("SELECT FROM pg_class");
+  peer_.run_statements("ALTER TABLE parcel ADD weight int");
+  EXPECT_THAT(session_.select_rows("TABLE parcel"), has_responses("1|new|NULL"));
+  peer_.run_statements("UPDATE parcel SET weight = 3");
   EXPECT_THAT(session_.select_rows("SELECT weight FROM parcel"), has_responses("3"));
   session_.run_statements("ROLLBACK TO start");
   EXPECT_THAT(session_.execute_query("UPDATE parcel SET weight = 4"), has_responses("UPDATE 1"));

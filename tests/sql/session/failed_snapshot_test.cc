@@ -11,7 +11,8 @@ TEST_F(FailedSnapshotTest, CancelDuringTheLoadOfANewCatalogKeepsTheSavepoints) {
   for (const auto& [sql, expected] : {std::pair("INSERT INTO parcels VALUES (0)", "ERROR 23514"),
                                       std::pair("COMMIT", "COMMIT")}) {
     session_.run_statements("DROP TABLE IF EXISTS parcels; CREATE TABLE parcels (id int)");
-    session_.run_statements("BEGIN ISOLATION LEVEL READ COMMITTED; TABLE parcels; SAVEPOINT first");
+    session_.run_statements(
+        "BEGIN ISOLATION LEVEL READ COMMITTED; TABLE pg_class; SAVEPOINT first");
     peer_.run_statements("ALTER TABLE parcels ADD CHECK (id > 0)");
     writer_.on_interrupt_check = [&] {
       session_.get_session().interrupt(make_error(ErrorCode::kQueryCanceled, "cancel").value());

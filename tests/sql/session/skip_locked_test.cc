@@ -15,6 +15,14 @@ class SkipLockedTest : public LaggingSessionFixture {
         "CREATE TABLE depots (id int PRIMARY KEY); INSERT INTO depots VALUES (1)");
   }
 
+  // session misses job 0. Under READ COMMITTED its claim must fail, and otherwise its commit.
+  static void expect_failed_claim(TestSession& session, bool is_read_committed) {
+    EXPECT_THAT(session.execute_query(kClaimJob),
+                has_responses("1", is_read_committed ? "ERROR 40001" : "SELECT 1"));
+    EXPECT_THAT(session.execute_query("COMMIT"),
+                has_responses(is_read_committed ? "ROLLBACK" : "ERROR 40001"));
+  }
+
   static constexpr std::string_view kClaimJob =
       "SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
   const std::string delete_job_ = fmt::format("DELETE FROM jobs WHERE id = ({})", kClaimJob);
@@ -357,8 +365,8 @@ TEST_F(SkipLockedTest, DoesNotMissARowThatWasCommittedBeforeALaterStatement) {
         "BEGIN; TABLE depots; SELECT pg_advisory_xact_lock(1)"}) {
     strong_reader_.run_statements(start);
     peer_.run_statements("INSERT INTO jobs VALUES (0); UPDATE depots SET id = id + 1");
-    EXPECT_THAT(strong_reader_.select_rows(kClaimJob), has_responses("1")) << start;
-    EXPECT_THAT(strong_reader_.execute_query("COMMIT"), has_responses("ERROR 40001")) << start;
+    expect_failed_claim(strong_reader_,
+                        /*is_read_committed=*/start.find("COMMITTED") != std::string_view::npos);
     peer_.run_statements("DELETE FROM jobs WHERE id = 0");
   }
 }
@@ -396,14 +404,11 @@ TEST_F(SkipLockedTest, SearchThatKeepsItsSnapshotSkipsTheJobsThatOtherWorkersHav
 TEST_F(SkipLockedTest, ReplayFindsANewRowThatFailedTheCommit) {
   session_.run_statements(
       "SET quorate.on_conflict = replay; ALTER TABLE depots ADD total int DEFAULT 0");
-  for (const auto& [level, expected] : {std::pair("SERIALIZABLE", "ERROR 40001"),
-                                        {"READ COMMITTED", "ERROR 40001"},
-                                        {"REPEATABLE READ", "ERROR 40001"}}) {
+  for (const std::string_view level : {"SERIALIZABLE", "READ COMMITTED", "REPEATABLE READ"}) {
     session_.run_statements(
         fmt::format("BEGIN ISOLATION LEVEL {}; UPDATE depots SET total = total + 1", level));
     peer_.run_statements("UPDATE depots SET total = total + 1; INSERT INTO jobs VALUES (0)");
-    EXPECT_THAT(session_.select_rows(kClaimJob), has_responses("1"));
-    EXPECT_THAT(session_.execute_query("COMMIT"), has_responses(expected)) << level;
+    expect_failed_claim(session_, /*is_read_committed=*/level == "READ COMMITTED");
     peer_.run_statements("DELETE FROM jobs WHERE id = 0");
   }
 }

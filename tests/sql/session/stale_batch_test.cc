@@ -73,7 +73,8 @@ TEST_F(StaleBatchTest, ErrorInAStreamedRowIsConfirmed) {
 
 TEST_F(StaleBatchTest, ErrorInAStreamedRowIsConfirmedAfterAWriteUnderReadCommitted) {
   session_.run_statements("BEGIN ISOLATION LEVEL READ COMMITTED; INSERT INTO depots VALUES (2)");
-  peer_.run_statements("DELETE FROM parcels WHERE id = 2");
+  // The schema change keeps the snapshot from moving.
+  peer_.run_statements("CREATE TABLE unrelated (); DELETE FROM parcels WHERE id = 2");
   EXPECT_EQ(session_.execute_query("SELECT 1 / (id - 2) FROM parcels").back(), "ERROR 40001");
 }
 

@@ -32,16 +32,103 @@ class StatementSnapshotTest : public LaggingSessionFixture {
     strong_reader_.run_statements(kRead);
   }
 
+  // Executes sql and commits. Returns the first error, or the response to COMMIT.
+  std::string finish_with(std::string_view sql) {
+    std::string response = session_.execute_query(sql).back();
+    if (!response.starts_with("ERROR")) return commit();
+    session_.run_statements("ROLLBACK");
+    return response;
+  }
+
   std::string commit() { return session_.execute_query("COMMIT").back(); }
 };
 
-TEST_F(StatementSnapshotTest, PlainReadsSeeLaterCommitsAndFailNoCommit) {
+TEST_F(StatementSnapshotTest, QueryAfterAWriteSeesEachAcknowledgedCommit) {
   begin_with(kUpdate);
-  for (int total = 0; total < 50; ++total) {
-    EXPECT_THAT(session_.select_rows(kRead), has_responses(std::to_string(total)));
-    commit_and_apply(kChangeRead);
+  for (int id = 2; id < 20; ++id) {
+    peer_.run_statements(fmt::format("INSERT INTO totals VALUES ({0}, {0})", id));
+    EXPECT_THAT(session_.select_rows(fmt::format("SELECT total FROM totals WHERE id = {}", id)),
+                has_responses(std::to_string(id)));
   }
   EXPECT_EQ(commit(), "COMMIT");
+}
+
+TEST_F(StatementSnapshotTest, ReadsAreNotValidatedUntilARowIsLocked) {
+  begin_with("DELETE FROM accounts WHERE id = 0");
+  for (int total = 0; total < 3; ++total) {
+    EXPECT_THAT(session_.select_rows(kRead), has_responses(std::to_string(total)));
+    peer_.run_statements(kChangeRead);
+  }
+  EXPECT_EQ(finish_with(kUpdate), "COMMIT");
+}
+
+TEST_F(StatementSnapshotTest, ChangeOfAnEarlierReadFailsTheNextStatement) {
+  begin_with(fmt::format("{}{}", kUpdate, kRead));
+  peer_.run_statements(kChangeRead);
+  EXPECT_THAT(session_.execute_query("TABLE notes"), has_responses("ERROR 40001"));
+}
+
+TEST_F(StatementSnapshotTest, StatementAtAKeptSnapshotFailsIfItHasMissedACommit) {
+  for (const auto& [own_cause, peer_cause] :
+       std::vector<std::pair<std::string_view, std::string_view>>{
+           {"", "CREATE TABLE unrelated ();"},
+           {"CREATE TABLE unrelated ()", ""},
+           {"DECLARE open_scan CURSOR FOR TABLE accounts; FETCH open_scan", ""}}) {
+    for (const std::string_view sql :
+         {kRead, std::string_view("INSERT INTO accounts (id) SELECT -total FROM totals"),
+          std::string_view("DECLARE later CURSOR FOR TABLE totals; FETCH later"),
+          std::string_view("DO $$ BEGIN PERFORM FROM totals; END $$")}) {
+      session_.run_statements("DROP TABLE IF EXISTS unrelated");
+      create_tables();
+      begin_with(fmt::format("{}{}", kUpdate, own_cause));
+      peer_.run_statements(fmt::format("{}{}", peer_cause, kChangeRead));
+      const Transcript responses = session_.execute_query(sql);
+      // A write buffers the cursor, so that a nested statement can move the snapshot.
+      if (responses.back() != "ERROR 40001") {
+        EXPECT_THAT(session_.select_rows(kRead), has_responses("1")) << own_cause << sql;
+      }
+      session_.run_statements("ROLLBACK");
+    }
+  }
+}
+
+TEST_F(StatementSnapshotTest, StatementAtAKeptSnapshotSucceedsIfItHasMissedNothing) {
+  begin_with(kUpdate);
+  peer_.run_statements("CREATE TABLE unrelated (); INSERT INTO totals VALUES (2)");
+  EXPECT_THAT(session_.select_rows(kRead), has_responses("0"));
+  EXPECT_EQ(commit(), "COMMIT");
+}
+
+TEST_F(StatementSnapshotTest, LaterFetchAtAKeptSnapshotFailsOnAMissedCommit) {
+  begin_with("INSERT INTO notes VALUES (NULL)");
+  peer_.run_statements(
+      "CREATE TABLE unrelated (); UPDATE accounts SET balance = 1 WHERE id = 2000");
+  session_.run_statements("DECLARE scan CURSOR FOR TABLE accounts; FETCH 2 scan; FETCH 1000 scan");
+  EXPECT_EQ(session_.execute_query("FETCH ALL scan").back(), "ERROR 40001");
+}
+
+TEST_F(StatementSnapshotTest, OldCatalogDoesNotHideANewTable) {
+  for (const std::string_view sql :
+       {"TABLE added", "SELECT to_regclass('added')", "SELECT to_regtype('added')",
+        "SELECT FROM pg_class WHERE relname = 'added'", "DROP TABLE IF EXISTS added",
+        "SELECT ('add' || 'ed')::regclass",
+        "DO $$ BEGIN PERFORM FROM added; EXCEPTION WHEN undefined_table THEN NULL; END $$"}) {
+    begin_with(kUpdate);
+    peer_.run_statements("CREATE TABLE added ()");
+    EXPECT_EQ(session_.execute_query(sql).back(), "ERROR 40001") << sql;
+    session_.run_statements("ROLLBACK; DROP TABLE added");
+  }
+  begin_with(kUpdate);
+  EXPECT_THAT(session_.execute_query("TABLE added"), has_responses("ERROR 42P01"));
+}
+
+TEST_F(StatementSnapshotTest, ReplayedWriteOfAChangedRowStillCommits) {
+  session_.run_statements("SET quorate.on_conflict = replay");
+  begin_with(kUpdate);
+  peer_.run_statements(fmt::format("{}{}", kUpdate, kChangeRead));
+  session_.run_statements(kChangeRead);
+  EXPECT_EQ(commit(), "COMMIT");
+  EXPECT_THAT(strong_reader_.select_rows(kRead), has_responses("2"));
 }
 
 TEST_F(StatementSnapshotTest, ForeignKeyFindsAParentThatFollowsTheFirstWrite) {
@@ -51,15 +138,6 @@ TEST_F(StatementSnapshotTest, ForeignKeyFindsAParentThatFollowsTheFirstWrite) {
   EXPECT_EQ(commit(), "COMMIT");
 }
 
-TEST_F(StatementSnapshotTest, StaleReadFailsOnceAndThenSynchronizes) {
-  for (const auto& [total, outcome] : {std::pair("0", "ERROR 40001"), {"2", "COMMIT"}}) {
-    begin_with(kUpdate);
-    peer_.run_statements(kChangeRead);
-    EXPECT_THAT(session_.select_rows(kRead), has_responses(total));
-    EXPECT_EQ(commit(), outcome);
-  }
-}
-
 TEST_F(StatementSnapshotTest, PageChecksStartAtTheFirstWrite) {
   for (const std::string_view sql :
        {"INSERT INTO totals VALUES (2)",
@@ -67,8 +145,7 @@ TEST_F(StatementSnapshotTest, PageChecksStartAtTheFirstWrite) {
         "TABLE totals; CREATE TABLE unbuffered (); INSERT INTO totals VALUES (2)"}) {
     begin_with(kUpdate);
     commit_and_apply(kChangeRead);
-    session_.run_statements(sql);
-    EXPECT_EQ(commit(), "ERROR 40001") << sql;
+    EXPECT_EQ(finish_with(sql), "ERROR 40001") << sql;
   }
 }
 
@@ -86,7 +163,7 @@ TEST_F(StatementSnapshotTest, ReadIsValidatedIfPostgresWouldHaveBlockedItsWriter
            {"INSERT INTO accounts VALUES (0, 0, 'a');",
             "INSERT INTO accounts VALUES (3000, 0, 'a'); DELETE FROM accounts WHERE id = 3000;"}}) {
     create_tables();
-    // The first iteration learns of the rival at its commit, and the second before its read.
+    // The second iteration follows a first use of the table by the rival.
     for (int iteration = 0; iteration < 2; ++iteration) {
       begin_with(fmt::format("{}{}", lock, kRead));
       peer_.run_statements(fmt::format("{}{}", rival, kChangeRead));
@@ -156,7 +233,7 @@ TEST_F(StatementSnapshotTest, ReadIsValidatedAfterALockThatIsRolledBack) {
   }
 }
 
-TEST_F(StatementSnapshotTest, FirstRollbackFailsIfItsWriteHasPassedAnOutdatedRead) {
+TEST_F(StatementSnapshotTest, ReadIsValidatedWhileARivalHasYetToRollBack) {
   for (const auto& [write, rival] : std::vector<std::pair<std::string_view, std::string_view>>{
            {kUpdate, kUpdate},
            {kUpdate, "DELETE FROM accounts WHERE id = 1;"},
@@ -172,26 +249,18 @@ TEST_F(StatementSnapshotTest, FirstRollbackFailsIfItsWriteHasPassedAnOutdatedRea
       strong_reader_.run_statements(kRead);
       peer_.run_statements(kChangeRead);
       peer_.run_statements(fmt::format("{}{}", prefix, rival));
-      ASSERT_EQ(commit(), "COMMIT") << write << prefix << rival;
-      EXPECT_EQ(peer_.execute_query(suffix).back(), "ERROR 40001")
-          << write << prefix << rival << suffix;
+      EXPECT_EQ(commit(), "ERROR 40001") << write << prefix << rival;
+      EXPECT_NE(peer_.execute_query(suffix).back(), "ERROR 40001") << write << rival << suffix;
       peer_.run_statements("ROLLBACK");
     }
   }
 }
 
-TEST_F(StatementSnapshotTest, FirstRollbackSucceedsIfPostgresAllowsItsResults) {
-  // The read is still current, or the rollback is that of another row.
-  for (const bool changes_read : {false, true}) {
-    create_tables();
-    begin_with(fmt::format("{}{}", kUpdate, kRead));
-    strong_reader_.run_statements(kRead);
-    if (changes_read) peer_.run_statements(kChangeRead);
-    peer_.run_statements(
-        fmt::format("BEGIN; UPDATE accounts SET balance = 7 WHERE id = {}", changes_read ? 2 : 1));
-    ASSERT_EQ(commit(), "COMMIT");
-    EXPECT_EQ(peer_.execute_query("ROLLBACK").back(), "ROLLBACK") << changes_read;
-  }
+TEST_F(StatementSnapshotTest, CurrentReadCommitsBesideAWriteThatIsRolledBack) {
+  begin_with(fmt::format("{}{}", kUpdate, kRead));
+  peer_.run_statements("BEGIN; UPDATE accounts SET balance = 7 WHERE id = 1");
+  ASSERT_EQ(commit(), "COMMIT");
+  EXPECT_EQ(peer_.execute_query("ROLLBACK").back(), "ROLLBACK");
 }
 
 TEST_F(StatementSnapshotTest, ReadIsValidatedBeforeALockingClauseIsRolledBack) {
@@ -211,10 +280,31 @@ TEST_F(StatementSnapshotTest, SchemaChangeFailsAReadBeforeTheFirstWrite) {
       session_.run_statements("CREATE VIEW note_view AS TABLE notes");
       begin_with("TABLE note_view");
       if (precedes_write) peer_.run_statements(change);
-      session_.run_statements(kUpdate);
-      if (!precedes_write) peer_.run_statements(change);
-      EXPECT_EQ(commit(), "ERROR 40001") << change << precedes_write;
+      if (!precedes_write) {
+        session_.run_statements(kUpdate);
+        peer_.run_statements(change);
+      }
+      EXPECT_EQ(precedes_write ? finish_with(kUpdate) : commit(), "ERROR 40001")
+          << change << precedes_write;
     }
+  }
+}
+
+TEST_F(StatementSnapshotTest, ReaderFailsOnlyAfterWhatPostgresWouldHaveDelayed) {
+  for (const auto& [rival, response] : std::vector<std::pair<std::string_view, std::string_view>>{
+           {"BEGIN; LOCK notes; COMMIT", "ERROR 40001"},
+           {"BEGIN; LOCK notes; ROLLBACK", "ERROR 40001"},
+           {"ALTER TABLE notes ADD body text", "ERROR 40001"},
+           {"TRUNCATE notes", "ERROR 40001"},
+           {"BEGIN; LOCK accounts; COMMIT", "SELECT 1"},
+           {"BEGIN; LOCK notes IN EXCLUSIVE MODE; INSERT INTO notes VALUES (1); COMMIT",
+            "SELECT 1"},
+           {"CREATE INDEX ON notes (total_id)", "SELECT 1"}}) {
+    create_tables();
+    begin_with("SET TRANSACTION READ ONLY; TABLE notes");
+    peer_.run_statements(rival);
+    EXPECT_EQ(session_.execute_query(kRead).back(), response) << rival;
+    session_.run_statements("ROLLBACK");
   }
 }
 
@@ -223,8 +313,7 @@ TEST_F(StatementSnapshotTest, InsertDoesNotCommitAReplacedDomainDefault) {
       "CREATE DOMAIN grade AS int DEFAULT 1; CREATE TABLE results (id int, score grade)");
   begin_with(kUpdate);
   peer_.run_statements("ALTER DOMAIN grade SET DEFAULT 2");
-  session_.run_statements("INSERT INTO results VALUES (1)");
-  EXPECT_EQ(commit(), "ERROR 40001");
+  EXPECT_EQ(finish_with("INSERT INTO results VALUES (1)"), "ERROR 40001");
 }
 
 TEST_F(StatementSnapshotTest, OwnFirstDuplicateKeyDoesNotFailAnEarlierPlainRead) {
@@ -237,10 +326,10 @@ TEST_F(StatementSnapshotTest, OwnFirstDuplicateKeyDoesNotFailAnEarlierPlainRead)
   }
 }
 
-TEST_F(StatementSnapshotTest, ReadAfterAnInsertWithAGeneratedKeyIsPlain) {
+TEST_F(StatementSnapshotTest, ReadAfterAnInsertWithAGeneratedKeyIsValidated) {
   begin_with(fmt::format("INSERT INTO notes VALUES (NULL); {}", kRead));
   commit_and_apply(kChangeRead);
-  EXPECT_EQ(commit(), "COMMIT");
+  EXPECT_EQ(commit(), "ERROR 40001");
 }
 
 TEST_F(StatementSnapshotTest, SchemaChangeFailsAPlainReadOfItsRelation) {
@@ -270,12 +359,12 @@ TEST_F(StatementSnapshotTest, TruncateAfterACopyLosesNoRow) {
     begin_with(fmt::format(
         "{} UPDATE accounts SET balance = (SELECT count(*) FROM notes) WHERE id = 1", kUpdate));
     commit_and_apply("INSERT INTO notes VALUES (1)");
-    session_.run_statements(fmt::format("{}; TRUNCATE notes", later_read));
-    EXPECT_EQ(commit(), "ERROR 40001") << later_read;
+    EXPECT_EQ(finish_with(fmt::format("{}; TRUNCATE notes", later_read)), "ERROR 40001")
+        << later_read;
   }
 }
 
-TEST_F(StatementSnapshotTest, LargeUpdateCommitsBesideAnInsertOutsideItsRange) {
+TEST_F(StatementSnapshotTest, LargeUpdateCommitsByItsRetryBesideAnInsertOutsideItsRange) {
   for (const std::string_view index : {"CREATE INDEX ON charges (charged_on)", ""}) {
     session_.run_statements(fmt::format(
         "DROP TABLE IF EXISTS charges;"
@@ -284,9 +373,12 @@ TEST_F(StatementSnapshotTest, LargeUpdateCommitsBesideAnInsertOutsideItsRange) {
     session_.run_statements(
         "INSERT INTO charges (charged_on) SELECT date '2026-01-01' + n / 70000 FROM "
         "generate_series(1, 72000) n");
-    begin_with(fmt::format("{} UPDATE charges SET is_billed = true WHERE charged_on < '2026-01-02'",
-                           kUpdate));
+    const std::string update = fmt::format(
+        "{} UPDATE charges SET is_billed = true WHERE charged_on < '2026-01-02'", kUpdate);
+    begin_with(update);
     peer_.run_statements("INSERT INTO charges (charged_on) VALUES ('2027-06-01')");
+    if (commit() == "COMMIT") continue;
+    begin_with(update);
     EXPECT_EQ(commit(), "COMMIT") << index;
   }
 }

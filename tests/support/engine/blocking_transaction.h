@@ -46,6 +46,10 @@ class BlockingTransaction final : public Transaction, public TransactionWrapper 
     return caller_.run_call([&] { return target_.confirm_statement(); });
   }
 
+  Result<void> confirm_result(bool is_row_count) override {
+    return caller_.run_call([&] { return target_.confirm_result(is_row_count); });
+  }
+
   Result<std::optional<std::string_view>> get(TreeId tree, std::string_view key,
                                               ReadMode mode) override {
     record_read(tree, mode);

@@ -88,9 +88,8 @@ class BlockingRunner final : public TransactionRunner {
     return caller_.run_call([&] { return target_->confirm_reads(target); });
   }
 
-  Result<void> publish_rollback(Transaction& transaction, bool is_ending) override {
-    Transaction& target = dynamic_cast<BlockingTransaction&>(transaction).get_target();
-    return caller_.run_call([&] { return target_->publish_rollback(target, is_ending); });
+  bool has_tree_changed_since(TreeId tree, std::uint64_t schema_version) override {
+    return caller_.run_call([&] { return target_->has_tree_changed_since(tree, schema_version); });
   }
 
   Result<void> run_one_shot(const TransactionOptions& options, Body body) override {

@@ -1,0 +1,28 @@
+# After a write, READ COMMITTED misses a new table
+
+## Found by
+
+An independent model tester, script `read_committed_misses_new_table.py`.
+
+## Symptom
+
+A query of a table that another session had created gave `42P01`, and `to_regclass` gave NULL. A routine that tested for the table committed the wrong result.
+
+## Cause
+
+The snapshot and its catalog stay after a schema change, and the use of the catalog was no read.
+
+## Fix
+
+`record_catalog_read` logs a read of the catalog's tree, which is confirmed and validated like any other. Errors of class 42, missing schemas,
+`to_regclass`, `to_regtype`, system tables and DDL call it. Failing every statement after any schema change was rejected, because unrelated transactions would starve.
+
+A name that still resolves keeps its old meaning until the transaction ends, as that of a replaced function does. Moving the snapshot across a catalog change would end that.
+
+## Cost
+
+Such a transaction gets `40001` if any schema change commits before it does.
+
+## Test
+
+`tests/regressions/read_committed_misses_new_table.py` and `StatementSnapshotTest.OldCatalogDoesNotHideANewTable`
