@@ -70,6 +70,10 @@ class NestedExecutor {
                                      RowStore* rows) = 0;
   virtual Result<Value> call_trigger(const TriggerCall& call) = 0;
 
+  // Returns false where PostgreSQL permits COMMIT: in DO or a procedure that is a whole
+  // transaction, or that such a program calls outside an exception block.
+  [[nodiscard]] virtual bool is_atomic() const = 0;
+
   // Lets other connections run, and fails after a cancellation. Call in each iteration of a loop.
   virtual Result<void> check_for_interrupt() = 0;
 };

@@ -193,6 +193,15 @@ bool has_only_point_lookups(const Plan& plan) {
   return !scans.empty() && std::ranges::all_of(scans, &plan::TableScan::is_point_lookup);
 }
 
+std::size_t count_final_locks(const Plan& plan) {
+  const plan::Node* node = &plan.query.root;
+  while (node->get_if<plan::Project>() != nullptr || node->get_if<plan::With>() != nullptr) {
+    node = &node->inputs.front();
+  }
+  const auto* lock = node->get_if<plan::Lock>();
+  return lock == nullptr ? 0 : lock->tables.size();
+}
+
 bool skips_locked_rows(const Plan& plan) {
   return std::ranges::any_of(list_nodes<plan::TableScan>(plan),
                              &plan::TableScan::skips_locked_rows);

@@ -41,6 +41,9 @@ struct SettingReads {
 // Returns whether the plan reads tables, and each only by whole unique keys.
 [[nodiscard]] bool has_only_point_lookups(const Plan& plan);
 
+// Returns the number of tables that the last operation of a query locks, ignoring projections.
+[[nodiscard]] std::size_t count_final_locks(const Plan& plan);
+
 [[nodiscard]] bool skips_locked_rows(const Plan& plan);
 [[nodiscard]] bool has_nowait_lock(const Plan& plan);
 

@@ -6,6 +6,35 @@
 
 namespace quorate::plpgsql {
 
+Result<std::optional<std::size_t>> LoopRowSelector::select_next_row(SessionContext& context) {
+  if (batch_.empty()) TRY(fetch_batch(context));
+  if (batch_.empty()) {
+    if (has_unknown_row_) return make_changed_row_error();
+    return std::nullopt;
+  }
+  const std::size_t row_index = batch_.front();
+  batch_.pop_front();
+  return row_index;
+}
+
+Result<void> LoopRowSelector::fetch_batch(SessionContext& context) {
+  using enum CursorLocks::RowState;
+  // These are the sizes of exec_for_query in PostgreSQL.
+  constexpr std::size_t kFirstBatchSize = 10;
+  constexpr std::size_t kLaterBatchSize = 50;
+  std::size_t batch_size = 1;
+  if (is_atomic_) batch_size = fetched_count_ == 0 ? kFirstBatchSize : kLaterBatchSize;
+  for (;
+       !has_unknown_row_ && batch_.size() < batch_size && fetched_count_ < stored_.get_row_count();
+       ++fetched_count_) {
+    const CursorLocks::RowState state =
+        stored_.locks ? TRY(stored_.locks->get_row_state(context, fetched_count_)) : kUnchanged;
+    has_unknown_row_ = state == kUnknown;
+    if (state == kUnchanged) batch_.push_back(fetched_count_);
+  }
+  return {};
+}
+
 Result<void> CursorSet::check_not_open(VariableIndex cursor) const {
   const auto entry = cursors_.find(cursor);
   if (entry == cursors_.end() || !entry->second.rows) return {};

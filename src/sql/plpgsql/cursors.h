@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
@@ -23,8 +24,30 @@ struct StoredRows {
   // Null if there is no row.
   std::unique_ptr<RowStore> rows;
   Columns columns;
-  // Null unless these are the rows of a cursor with a locking clause.
+  // Null unless these are the rows of a cursor or loop with a locking clause.
   std::unique_ptr<CursorLocks> locks;
+};
+
+// Chooses the rows of FOR over a query. PostgreSQL fetches them in batches, and so skips only the
+// locked rows that the transaction has changed before their batch.
+class LoopRowSelector {
+ public:
+  // For is_atomic, see NestedExecutor::is_atomic. stored must outlive the selector.
+  LoopRowSelector(const StoredRows& stored, bool is_atomic)
+      : stored_(stored), is_atomic_(is_atomic) {}
+
+  // Returns the index of the next row in stored, or nullopt at the end.
+  Result<std::optional<std::size_t>> select_next_row(SessionContext& context);
+
+ private:
+  Result<void> fetch_batch(SessionContext& context);
+
+  const StoredRows& stored_;
+  bool is_atomic_;
+  std::deque<std::size_t> batch_;
+  std::size_t fetched_count_ = 0;
+  // The row after batch_ has RowState::kUnknown.
+  bool has_unknown_row_ = false;
 };
 
 // The cursors of one run of a program.

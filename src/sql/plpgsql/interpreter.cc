@@ -263,9 +263,13 @@ class Interpreter {
     });
   }
 
-  Result<NestedResult> store_rows(const Query& query, bool needs_all_rows, StoredRows& output) {
+  // locks may be null.
+  Result<NestedResult> store_rows(const Query& query, bool needs_all_rows, StoredRows& output,
+                                  CollectedLocks* locks = nullptr) {
     NestedResult result =
         TRY(sql_.execute_query(query, [&](std::span<const Value> row) -> Result<bool> {
+          if (locks != nullptr)
+            locks->result_indexes.resize(locks->rows.size(), output.get_row_count());
           if (!output.rows) output.rows = std::make_unique<RowStore>(output.memory, row.size());
           TRY(output.rows->append_row(row));
           return needs_all_rows;
@@ -274,11 +278,25 @@ class Interpreter {
     return result;
   }
 
-  Result<NestedResult> store_all_rows(const Query& query, StoredRows& output) {
-    NestedResult result = TRY(store_rows(query, /*needs_all_rows=*/true, output));
-    if (output.columns) return result;
-    return make_error(ErrorCode{pack_sqlstate("42P11")},
-                      "the statement of FOR or OPEN returns no rows");
+  // Stores the rows of FOR or OPEN, with their locks.
+  Result<void> store_all_rows(const Query& query, StoredRows& output) {
+    CollectedLocks locks;
+    StatementFrame& frame = *context_.statement;
+    const absl::Cleanup stop_collecting = [&frame,
+                                           outer = std::exchange(frame.locked_rows, &locks.rows)] {
+      frame.locked_rows = outer;
+    };
+    const std::shared_ptr<CachedPlan> plan =
+        TRY(store_rows(query, /*needs_all_rows=*/true, output, &locks)).plan;
+    if (!output.columns) {
+      return make_error(ErrorCode{pack_sqlstate("42P11")},
+                        "the statement of FOR or OPEN returns no rows");
+    }
+    // PostgreSQL too computes all rows of a modifying statement at once.
+    if (locks.rows.empty() || !plan || plan->plan->is_modifying) return {};
+    output.locks = TRY(CursorLocks::create(context_, {plan, plan->plan.get()}, std::move(locks),
+                                           output.get_row_count(), output.memory));
+    return {};
   }
 
   // The rows are computed first, so that the query does not see the writes of the body.
@@ -286,9 +304,12 @@ class Interpreter {
     StoredRows stored(context_.get_memory_limits(MemoryUse::kQuery));
     TRY(store_all_rows(source.query, stored));
     if (!stored.rows) TRY(variables_.assign_row(source.targets, stored.columns, {}));
-    return run_iterations(loop, [&](std::size_t count) -> Result<bool> {
-      if (count == stored.get_row_count()) return false;
-      TRY(variables_.assign_row(source.targets, stored.columns, TRY(stored.rows->read_row(count))));
+    LoopRowSelector selector(stored, is_atomic_);
+    return run_iterations(loop, [&](std::size_t) -> Result<bool> {
+      const std::optional<std::size_t> index = TRY(selector.select_next_row(context_));
+      if (!index) return false;
+      TRY(variables_.assign_row(source.targets, stored.columns,
+                                TRY(stored.rows->read_row(*index))));
       return true;
     });
   }
@@ -336,19 +357,7 @@ class Interpreter {
       TRY(variables_.assign_row(opening.parameters, result.columns, arguments));
     }
     auto stored = std::make_unique<StoredRows>(context_.get_memory_limits(MemoryUse::kQuery));
-    std::vector<LockedRow> locked_rows;
-    StatementFrame& frame = *context_.statement;
-    const absl::Cleanup stop_collecting = [&frame,
-                                           outer = std::exchange(frame.locked_rows, &locked_rows)] {
-      frame.locked_rows = outer;
-    };
-    const std::shared_ptr<CachedPlan> plan = TRY(store_all_rows(opening.query, *stored)).plan;
-    // PostgreSQL too computes all rows of a modifying statement at once.
-    if (!locked_rows.empty() && plan && !plan->plan->is_modifying) {
-      stored->locks =
-          TRY(CursorLocks::create(context_, {plan, plan->plan.get()}, std::move(locked_rows),
-                                  stored->get_row_count(), stored->memory));
-    }
+    TRY(store_all_rows(opening.query, *stored));
     cursors_.open_cursor(opening.cursor, std::move(stored));
     return nullptr;
   }
@@ -498,6 +507,8 @@ class Interpreter {
   ResultBuilder& result_;
   SqlRunner sql_;
   CursorSet cursors_{program_};
+  // That of the program's start, which its own exception blocks do not affect.
+  bool is_atomic_ = context_.nested->is_atomic();
   std::optional<TypedValue> returned_value_;
   // Those of the enclosing blocks, in the order of their declarations.
   std::vector<VariableIndex> visible_variables_ = program_.parameter_variables;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "sql/catalog/temporary_transaction.h"
+#include "sql/context/temporary_objects.h"
 #include "sql/plan/privileges.h"
 #include "sql/plan_cache/plan_properties.h"
 #include "sql/plpgsql/routine_calls.h"
@@ -83,6 +85,18 @@ auto NestedStatementExecutor::push_frame(StatementFrame& frame) {
   });
 }
 
+auto NestedStatementExecutor::enter_atomic_scope(bool is_atomic) {
+  return absl::Cleanup(
+      [this, depth = std::exchange(atomic_depth_, atomic_depth_ + (is_atomic ? 1 : 0))] {
+        atomic_depth_ = depth;
+      });
+}
+
+bool NestedStatementExecutor::is_atomic() const {
+  const TransactionState& state = context_.transaction_state;
+  return atomic_depth_ > 0 || state.status != TransactionStatus::kIdle || state.has_other_statement;
+}
+
 Result<Value> NestedStatementExecutor::run_routine_body(bool is_volatile,
                                                         absl::FunctionRef<Result<Value>()> body) {
   StatementFrame frame{.nested_access = is_volatile ? TableAccess::kFull : TableAccess::kRead};
@@ -104,10 +118,15 @@ Result<Value> NestedStatementExecutor::run_routine_body(bool is_volatile,
 Result<Value> NestedStatementExecutor::call_routine(const RoutineCall& call,
                                                     std::span<const Value> arguments,
                                                     RowStore* rows) {
+  const auto* routine = context_.catalog->find_object<RoutineSchema>(call.id);
+  const auto leave_scope =
+      enter_atomic_scope(routine == nullptr || routine->kind != RoutineKind::kProcedure ||
+                         routine->is_security_definer || !routine->settings.empty());
   return plpgsql::call_routine(context_, call, arguments, rows);
 }
 
 Result<Value> NestedStatementExecutor::call_trigger(const TriggerCall& call) {
+  const auto leave_scope = enter_atomic_scope();
   return plpgsql::call_trigger(context_, call);
 }
 
@@ -119,8 +138,19 @@ Result<NestedResult> NestedStatementExecutor::execute_statement(const NestedStat
   const auto pop_frame = push_frame(frame);
   ++depth_;
   const absl::Cleanup leave_level = [this] { --depth_; };
+  // These outlive the cursors of the portal.
+  std::unique_ptr<Transaction> snapshot;
+  std::unique_ptr<Transaction> temporary_snapshot;
+  std::optional<ContextScope> snapshot_scope;
   Portal portal;
   std::shared_ptr<CachedPlan> plan = TRY(prepare_portal(statement, portal));
+  snapshot = TRY(open_snapshot_after_lock(plan.get()));
+  if (snapshot) [[unlikely]] {
+    if (context_.temporary_objects)
+      temporary_snapshot = add_temporary_trees(*snapshot, context_.temporary_objects->get_trees());
+    snapshot_scope.emplace(context_, temporary_snapshot ? *temporary_snapshot : *snapshot,
+                           *context_.catalog);
+  }
   TRY(start_portal(plan, portal));
   if (statement.columns != nullptr) *statement.columns = portal.columns;
   std::uint64_t row_count = 0;
@@ -138,6 +168,35 @@ Result<NestedResult> NestedStatementExecutor::execute_statement(const NestedStat
                       .is_query = statement.parsed->is_query(),
                       .prepared = portal.statement,
                       .plan = std::move(plan)};
+}
+
+bool NestedStatementExecutor::lacks_own_snapshot() const {
+  const StatementFrame& frame = *context_.statement;
+  return frame.access_limit == TableAccess::kRead &&
+         frame.caller->nested_access == TableAccess::kFull &&
+         context_.settings.get_isolation() == IsolationLevel::kReadCommitted;
+}
+
+// The enclosing statement keeps its snapshot. Before its first write, the transaction needs only
+// committed data, which another snapshot can provide. After it, handle_new_lock validates the
+// reads.
+Result<std::unique_ptr<Transaction>> NestedStatementExecutor::open_snapshot_after_lock(
+    const CachedPlan* plan) {
+  const SessionLocks* const locks = context_.find_locks();
+  if (locks == nullptr || plan == nullptr || !plan->plan->uses_snapshot() || !lacks_own_snapshot())
+    return nullptr;
+  const ExecutionState& execution = context_.transaction_state.execution;
+  if (!transactions_.renews_snapshot()) {
+    if (execution.has_new_lock) TRY(transactions_.handle_new_lock());
+    return nullptr;
+  }
+  // The snapshot of a cursor can also precede a lock of an earlier statement.
+  if (!execution.has_new_lock && locks->is_unused()) return nullptr;
+  const std::unique_ptr<Transaction> transaction =
+      TRY(context_.independent_runner->begin({.is_strong = true}));
+  if (transaction->get_schema_version() != execution.snapshot_schema_version)
+    return make_conflict_error("a concurrent schema change");
+  return transaction->copy_snapshot();
 }
 
 Result<void> NestedStatementExecutor::check_for_interrupt() {
@@ -238,6 +297,7 @@ Result<void> NestedStatementExecutor::start_inline_query(const std::shared_ptr<C
 
 Result<std::optional<Error>> NestedStatementExecutor::run_subtransaction(
     absl::FunctionRef<Result<void>()> body) {
+  const auto leave_scope = enter_atomic_scope();
   if (get_nested_access() == TableAccess::kRead) {
     const Settings::Snapshot settings = context_.settings.get_snapshot();
     Result<void> result = body();

@@ -21,6 +21,7 @@ class NestedStatementExecutor final : public NestedExecutor {
   Result<Value> call_routine(const RoutineCall& call, std::span<const Value> arguments,
                              RowStore* rows) override;
   Result<Value> call_trigger(const TriggerCall& call) override;
+  [[nodiscard]] bool is_atomic() const override;
   Result<void> check_for_interrupt() override;
 
  private:
@@ -29,6 +30,14 @@ class NestedStatementExecutor final : public NestedExecutor {
   // Makes frame that of the innermost statement until the result is destroyed.
   auto push_frame(StatementFrame& frame);
   [[nodiscard]] TableAccess get_nested_access() const;
+  // Counts towards is_atomic until the result is destroyed.
+  auto enter_atomic_scope(bool is_atomic = true);
+  // Returns whether the current statement has TableAccess::kRead, although PostgreSQL would give it
+  // a new snapshot: it belongs to a volatile routine under READ COMMITTED.
+  [[nodiscard]] bool lacks_own_snapshot() const;
+  // Returns a snapshot for the current statement that includes the commits of the previous holders
+  // of the session's locks, or null if that of the transaction serves.
+  Result<std::unique_ptr<Transaction>> open_snapshot_after_lock(const CachedPlan* plan);
   // Returns the plan of a query, and otherwise null.
   Result<std::shared_ptr<CachedPlan>> prepare_portal(const NestedStatement& statement,
                                                      Portal& portal);
@@ -41,6 +50,7 @@ class NestedStatementExecutor final : public NestedExecutor {
   TransactionController& transactions_;
   StatementExecutor& executor_;
   int depth_ = 0;
+  int atomic_depth_ = 0;
   // That of the outermost nested statement.
   std::uintptr_t stack_address_ = 0;
 };

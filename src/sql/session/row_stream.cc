@@ -13,21 +13,12 @@
 #include "sql/context/role_scope.h"
 #include "sql/foreign_key/after_triggers.h"
 #include "sql/plan/privileges.h"
+#include "sql/plan_cache/plan_properties.h"
 #include "txn/conflict_error.h"
 #include "types/wire_format.h"
 
 namespace quorate {
 namespace {
-
-// Returns the number of tables that the last operation of a query locks, ignoring projections.
-std::size_t count_final_locks(const plan::Node& root) {
-  const plan::Node* node = &root;
-  while (node->get_if<plan::Project>() != nullptr || node->get_if<plan::With>() != nullptr) {
-    node = &node->inputs.front();
-  }
-  const auto* lock = node->get_if<plan::Lock>();
-  return lock == nullptr ? 0 : lock->tables.size();
-}
 
 ObjectId get_table_id(std::span<const TableSchema* const> tables, TreeId tree) {
   const auto table = std::ranges::find_if(tables, [&](const TableSchema* candidate) {
@@ -204,11 +195,9 @@ Result<void> RowStream::buffer_remaining_rows() {
 
 Result<void> RowStream::fill_buffer() {
   const ExecutionLease& execution = *execution_;
-  const std::size_t final_lock_count = count_final_locks(execution.get_plan().query.root);
+  const std::size_t final_lock_count = count_final_locks(execution.get_plan());
   const std::vector<const TableSchema*> tables = list_scanned_tables(execution.get_plan());
-  locking_write_count_ = context_->written_rows.get_write_count();
   std::vector<LockedRow> locked_rows;
-  // Set for the query of a PL/pgSQL cursor.
   std::vector<LockedRow>* const outer_rows =
       std::exchange(context_->statement->locked_rows, &locked_rows);
   const absl::Cleanup stop_collecting = [&] { context_->statement->locked_rows = outer_rows; };
@@ -217,18 +206,12 @@ Result<void> RowStream::fill_buffer() {
     TRY(add_row(*context_, execution->get_row()));
     for (std::size_t index = 0; index < locked_rows.size(); ++index) {
       LockedRow& row = locked_rows[index];
-      if (outer_rows != nullptr) outer_rows->push_back(row);
-      const std::optional<std::string_view> value = TRY(read_stored_value(row));
-      const std::size_t byte_count =
-          sizeof(BufferedLock) + row.key.size() + value.value_or("").size();
+      const std::size_t byte_count = sizeof(BufferedLock) + row.key.size();
       TRY(count_buffered_bytes(byte_count));
       TRY(buffer_->account.add_bytes(byte_count));
       const ObjectId table_id = get_table_id(tables, row.tree);
-      context_->written_rows.watch_row(table_id, row.key);
       buffered_locks_.push_back({.row_index = buffer_->rows.get_row_count() - 1,
-                                 .row = std::move(row),
-                                 .stored_value = std::optional<std::string>(value),
-                                 .table_id = table_id,
+                                 .version = {table_id, std::move(row)},
                                  .is_skippable = index + final_lock_count >= locked_rows.size()});
     }
     locked_rows.clear();
@@ -239,15 +222,24 @@ Result<void> RowStream::fill_buffer() {
     buffered_error_ = std::move(has_row.error());
   }
   execution_.reset();
+  // A routine of the query can have changed a row that it has already returned.
+  for (BufferedLock& lock : buffered_locks_) {
+    TRY(lock.version.record_version(*context_));
+  }
   return {};
 }
 
-Result<void> RowStream::hold_remaining_rows() {
+Result<void> RowStream::compute_remaining_rows() {
   TRY(check_settings());
   if (execution_) TRY(fill_buffer());
   if (buffered_error_) return Failure(*buffered_error_);
   setting_dependencies_.reset();
   required_role_id_.reset();
+  return {};
+}
+
+Result<void> RowStream::hold_remaining_rows() {
+  TRY(compute_remaining_rows());
   buffered_locks_.clear();
   return {};
 }
@@ -323,10 +315,9 @@ Result<std::optional<std::span<const Value>>> RowStream::read_buffered_row() {
     bool is_skipped = false;
     for (const BufferedLock& lock :
          std::ranges::equal_range(buffered_locks_, next_row_index_, {}, &BufferedLock::row_index)) {
-      if (TRY(read_stored_value(lock.row)) == lock.stored_value &&
-          !context_->written_rows.has_row(lock.table_id, lock.row.key, locking_write_count_)) {
-        continue;
-      }
+      if (std::vector<LockedRow>* rows = context_->statement->locked_rows)
+        rows->push_back(lock.version.get_row());
+      if (!TRY(lock.version.has_changed(*context_))) continue;
       if (!lock.is_skippable) {
         return make_error(
             ErrorCode::kFeatureNotSupported,
@@ -340,10 +331,6 @@ Result<std::optional<std::span<const Value>>> RowStream::read_buffered_row() {
   }
   if (buffered_error_) return Failure(*buffered_error_);
   return std::nullopt;
-}
-
-Result<std::optional<std::string_view>> RowStream::read_stored_value(const LockedRow& row) {
-  return context_->transaction->get(row.tree, row.key, ReadMode::kSnapshot);
 }
 
 // A replay gives each query the settings of its first execution. That is right only if every

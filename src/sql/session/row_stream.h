@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "sql/context/locked_row_version.h"
 #include "sql/context/session_context.h"
 #include "sql/session/setting_dependencies.h"
 #include "sql/spill/row_store.h"
@@ -42,7 +43,7 @@ class RowStream {
   [[nodiscard]] bool is_pending() const { return pending_parameters_.has_value(); }
 
   // Fails with kFeatureNotSupported if the remaining rows are invalid with the current role or
-  // settings. read_row and hold_remaining_rows call this.
+  // settings. read_row and compute_remaining_rows call this.
   Result<void> check_settings();
 
   // Appends a row to a stream that is not running a query.
@@ -59,8 +60,10 @@ class RowStream {
   // not computed, and fails with kFeatureNotSupported.
   Result<void> buffer_remaining_rows();
 
-  // Like buffer_remaining_rows, at the commit, for rows that stay readable after it. Includes those
-  // with side effects.
+  // Like buffer_remaining_rows, but includes the rows with side effects, and fails at once.
+  Result<void> compute_remaining_rows();
+
+  // Like compute_remaining_rows, at the commit, for rows that stay readable after it.
   Result<void> hold_remaining_rows();
 
   // Returns whether the stream depends on the transaction. For a statement that is nested in the
@@ -79,9 +82,7 @@ class RowStream {
   // A table row that the query locked to produce a buffered row.
   struct BufferedLock {
     std::size_t row_index = 0;
-    LockedRow row;
-    std::optional<std::string> stored_value;
-    ObjectId table_id = 0;
+    LockedRowVersion version;
     // Whether the result without the table row is the result without the buffered row.
     bool is_skippable = false;
   };
@@ -109,7 +110,6 @@ class RowStream {
   Result<void> count_buffered_bytes(std::size_t byte_count);
   Result<bool> advance_execution(const ExecutionLease& execution);
   Result<std::optional<std::span<const Value>>> read_buffered_row();
-  Result<std::optional<std::string_view>> read_stored_value(const LockedRow& row);
   void add_to_digest(std::optional<std::span<const Value>> row);
   void add_settings_to_digest(const Settings::Snapshot& previous_settings);
 
@@ -127,8 +127,6 @@ class RowStream {
   std::unique_ptr<Buffer> buffer_;
   // In the order of row_index.
   std::vector<BufferedLock> buffered_locks_;
-  // WrittenRows::get_write_count when those were acquired.
-  std::size_t locking_write_count_ = 0;
   // Null until the query is suspended or buffered.
   std::unique_ptr<SettingDependencies> setting_dependencies_;
   // Those of open, which count only until the first read_row. Null unless it was suspended before.

@@ -355,7 +355,7 @@ Result<void> StatementExecutor::run_waiting_query(const std::shared_ptr<CachedPl
   return transactions_.run_waiting_statement(plan.get(), [&]() -> Result<void> {
     if (std::vector<LockedRow>* rows = context_.statement->locked_rows) rows->clear();
     Result<void> result = portal.rows.open(context_, plan, parameters, /*digest=*/nullptr);
-    if (result) result = portal.rows.hold_remaining_rows();
+    if (result) result = portal.rows.compute_remaining_rows();
     if (!result) portal.rows.close();
     return result;
   });
