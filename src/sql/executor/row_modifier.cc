@@ -5,6 +5,7 @@
 #include "sql/catalog/default_format_scope.h"
 #include "sql/evaluator/evaluator.h"
 #include "sql/table/constraint_violation.h"
+#include "sql/table/referenced_keys.h"
 #include "sql/table/row_format.h"
 #include "sql/table/row_turn_requests.h"
 
@@ -35,6 +36,11 @@ Failure make_rerouting_error(StatementContext& context, const TableSchema& table
   return make_error(ErrorCode::kFeatureNotSupported,
                     R"(a BEFORE INSERT trigger cannot move a row out of partition "{}")",
                     table.name);
+}
+
+bool is_key_column(const TableSchema& table, std::size_t column_index) {
+  return std::ranges::count(table.get_clustered_index().columns, column_index,
+                            &IndexColumn::column_index) > 0;
 }
 
 // Equal values can differ, as 1.0 and 1.00 do.
@@ -131,6 +137,11 @@ Result<bool> RowModifier::write_row(StoredRow old_row) {
 Result<bool> RowModifier::fire_before_triggers(StoredRow old_row) {
   const TableSchema& table = *modify_.table;
   if (kind_ != Kind::kInsert && find_row_change(frame_, table, old_row.key)) return false;
+  // PostgreSQL chooses this lock from the statement, whatever the triggers then do with the row.
+  if (kind_ == Kind::kDelete ||
+      (kind_ == Kind::kUpdate && has_referenceable_column(table, modify_.updated_columns))) {
+    TRY(lock_row_keys(old_row.key));
+  }
   for (const plan::Assignment& assignment :
        std::span(new_row_.assignments).subspan(generated_index_)) {
     frame_.slots[assignment.slot] = Value();
@@ -147,6 +158,10 @@ Result<bool> RowModifier::fire_before_triggers(StoredRow old_row) {
         !have_same_encoding(table.columns[index].type, row_[index], value)) {
       queue_.add_updated_column(index);
     }
+    if (kind_ == Kind::kInsert && is_key_column(table, index) &&
+        !have_same_encoding(table.columns[index].type, row_[index], value)) {
+      queue_.expect_explicit_keys();
+    }
     row_[index] = value;
   }
   if (kind_ == Kind::kInsert && modify_.is_routed && !partition_constraint_.admits_row(row_))
@@ -161,6 +176,14 @@ Result<void> RowModifier::lock_row(std::string_view row_key) {
                    RowMode::kNoKeyUpdate);
   TRY(frame_.context->transaction->get(tree, row_key, ReadMode::kExclusive));
   return {};
+}
+
+// Locks the row as FOR UPDATE does.
+Result<void> RowModifier::lock_row_keys(std::string_view row_key) {
+  const TableSchema& table = *modify_.table;
+  TRY(lock_row(row_key));
+  request_row_turn(*frame_.context, table, table.get_clustered_index(), row_key, RowMode::kUpdate);
+  return lock_referenced_keys(*frame_.context, table, row_key);
 }
 
 Result<Value> RowModifier::decode_old_row(StoredRow old_row) {

@@ -42,6 +42,7 @@ class RowModifier {
 
  private:
   Result<bool> fire_before_triggers(StoredRow old_row);
+  Result<void> lock_row_keys(std::string_view row_key);
   Result<bool> check_updated_partition_key();
   Result<void> check_constraints();
   Result<Value> decode_old_row(StoredRow old_row);

@@ -49,6 +49,8 @@ class WriteQueue {
   Result<void> check_unchanged(StoredRow old_row);
   // Makes updates also write a column that is not in SET, because a trigger has changed it.
   void add_updated_column(std::size_t column_index);
+  // See TableWriter.
+  void expect_explicit_keys() { writer_.expect_explicit_keys(); }
 
   // Carries out the deferred writes that precede end_index.
   Result<void> flush_writes(std::size_t end_index);

@@ -13,6 +13,9 @@ namespace {
 // A one-shot transaction that needs other rows in each execution, as the consumer of a queue does,
 // would never keep up with its rivals. After this many claims it continues interactively.
 constexpr std::uint8_t kMaxOneShotClaimCount = 2;
+// One that cannot do so requests no further turns after this many, because a volatile key differs
+// in every execution.
+constexpr std::uint8_t kFinalOneShotClaimCount = 8;
 
 bool uses_named_row_locks(const CachedPlan& plan) {
   return plan.kind == StatementKind::kLocking &&
@@ -156,15 +159,16 @@ Result<void> TransactionController::require_row_turns(Result<void> result) const
 Result<void> TransactionController::acquire_one_shot_turns(std::uint8_t& claim_count) {
   RowWaiter* const waiter = context_.row_waiter;
   if (waiter == nullptr || !waiter->lacks_turns()) return {};
-  if (claim_count == kMaxOneShotClaimCount && state_.may_become_interactive &&
+  if (claim_count >= kMaxOneShotClaimCount && state_.may_become_interactive &&
       context_.settings.get_isolation() == IsolationLevel::kReadCommitted) {
     waiter->end_transaction();
     state_.execution.needs_statement_snapshots = true;
     return make_error(ErrorCode::kTransactionRollback, "the rows of the transaction keep changing");
   }
-  claim_count = std::min<int>(claim_count + 1, kMaxOneShotClaimCount);
+  claim_count = std::min<int>(claim_count + 1, kFinalOneShotClaimCount);
   const Result<bool> result = call_with_wait_options(
       context_, [&](const RowWaitOptions& options) { return waiter->acquire_turns(options); });
+  if (result && claim_count == kFinalOneShotClaimCount) waiter->stop_requests();
   // After a recovery of the writer, the next execution claims its rows again.
   if (result || result.error()->code == ErrorCode::kSerializationFailure) return {};
   return Failure(result.error());

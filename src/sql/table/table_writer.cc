@@ -49,7 +49,8 @@ bool has_generated_key(const Catalog& catalog, const TableSchema& table,
 }
 
 // An ORM fetches the key with nextval, and declares no default. Such keys of different sessions are
-// adjacent, so they share a leaf.
+// adjacent, so they share a leaf. The result is a guess, which may decide the placement but no
+// lock.
 bool has_key_from_sequence(const StatementContext& context, const TableSchema& table,
                            std::span<const Value> row) {
   if (!context.has_sequence_values) return false;
@@ -183,7 +184,7 @@ Result<std::string_view> TableWriter::store_row(StatementContext& context,
     append_value_field(column.type, row[column_index], row_value_);
     ++field_count;
   }
-  TRY(insert_encoded_row(context, row));
+  TRY(insert_encoded_row(context, row, has_generated_key_));
   for (const IndexSchema& index : get_secondary_indexes(*table_)) {
     TRY(add_to_index(context, index, row));
   }
@@ -215,7 +216,7 @@ Result<void> TableWriter::update_row(StatementContext& context, StoredRow old_ro
   if (updates_row_key_ && row_key_ != old_row.key) {
     request_row_turn(context, *table_, clustered_index, old_row.key, RowMode::kUpdate);
     TRY(context.transaction->erase(clustered_index.tree, old_row.key));
-    TRY(insert_encoded_row(context, new_values_));
+    TRY(insert_encoded_row(context, new_values_, /*is_generated=*/false));
   } else {
     TRY(fit_row(context));
     TRY(context.transaction->put(clustered_index.tree, row_key_, row_value_));
@@ -358,16 +359,15 @@ Result<void> TableWriter::fit_row(StatementContext& context) {
   return move_fields_to_overflow(context, *table_, kMaxEntryBytes - row_key_.size(), row_value_);
 }
 
-Result<void> TableWriter::insert_encoded_row(StatementContext& context,
-                                             std::span<const Value> row) {
+Result<void> TableWriter::insert_encoded_row(StatementContext& context, std::span<const Value> row,
+                                             bool is_generated) {
   TRY(fit_row(context));
   const IndexSchema& index = table_->get_clustered_index();
   Transaction& transaction = *context.transaction;
-  const bool is_generated = has_generated_key_ || has_key_from_sequence(context, *table_, row);
   if (!is_generated) {
     request_row_turn(context, *table_, index, row_key_, RowMode::kNoKeyUpdate);
   }
-  if (TRY(is_generated || has_key_generator_
+  if (TRY(has_key_generator_ || has_key_from_sequence(context, *table_, row)
               ? transaction.insert_generated(index.tree, row_key_, row_value_)
               : transaction.insert(index.tree, row_key_, row_value_))) {
     return {};

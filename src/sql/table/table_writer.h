@@ -28,6 +28,9 @@ class TableWriter {
   // all are selected. If they are referenced, this writer's rows are checked only at its end.
   void expect_changes(const TableSchema& other_table, const ColumnMask& columns);
 
+  // Declares that a trigger can replace the generated keys of the inserted rows.
+  void expect_explicit_keys() { has_generated_key_ = false; }
+
   Result<void> insert_row(StatementContext& context, std::span<const Value> row);
 
   // Like insert_row, but ignores foreign keys. Returns the row's key, valid until the next write.
@@ -65,7 +68,9 @@ class TableWriter {
   Result<void> finish_change(StatementContext& context, std::string_view old_key,
                              StoredRow new_row);
   Result<void> fit_row(StatementContext& context);
-  Result<void> insert_encoded_row(StatementContext& context, std::span<const Value> row);
+  // is_generated says that a default has produced the key, so that no other row can have it.
+  Result<void> insert_encoded_row(StatementContext& context, std::span<const Value> row,
+                                  bool is_generated);
   Result<void> add_to_index(StatementContext& context, const IndexSchema& index,
                             std::span<const Value> row);
   Result<void> remove_from_index(StatementContext& context, const IndexSchema& index,

@@ -75,9 +75,21 @@ bool WaitingStatement::has_turn(const KeyRead& read) const {
              (read.kind == KeyRead::Kind::kPresence ? RowMode::kKeyShare : RowMode::kShare);
 }
 
-// The commit validates the others, so they can only be outdated by an optimistic write.
-bool WaitingStatement::needs_current_snapshot(const KeyRead& read) const {
-  return !read.is_written && !is_guard_read(read) && !has_turn(read);
+// Returns whether read is a foreign key check with a turn, and has found no parent. The insert of
+// that parent passes the turn.
+Result<bool> WaitingStatement::is_missing_parent(const KeyRead& read) const {
+  return read.is_key_check() && has_turn(read) &&
+         !TRY(find_position(rows_.pages_->get_view(), read.tree, read.range.begin))
+              .has_key(read.range.begin);
+}
+
+// The commit validates the other reads, so they can only be outdated by an optimistic write.
+Result<bool> WaitingStatement::needs_current_snapshot() const {
+  for (const KeyRead& read : get_reads()) {
+    if (read.is_written || is_guard_read(read)) continue;
+    if (!has_turn(read) || TRY(is_missing_parent(read))) return true;
+  }
+  return false;
 }
 
 Result<bool> WaitingStatement::confirm_execution(RowWaitOptions wait_options) {
@@ -87,9 +99,7 @@ Result<bool> WaitingStatement::confirm_execution(RowWaitOptions wait_options) {
       is_repeatable() && (!has_current_snapshot_ || may_precede_holder());
   std::optional<std::uint64_t> round;
   if (compares_all_reads && !has_current_snapshot_ &&
-      (lacks_turns || std::ranges::any_of(get_reads(), [&](const auto& read) {
-         return needs_current_snapshot(read);
-       }))) {
+      (lacks_turns || TRY(needs_current_snapshot()))) {
     // The round overlaps the claims.
     round = rows_.services_.writer.get_sync_points().request_round();
   }
@@ -172,11 +182,7 @@ Result<void> WaitingStatement::protect_reads() const {
     const bool is_search = read.mode == ReadMode::kValidated && !read.is_key_check() &&
                            !has_turn(read) && !options_.validates_searches;
     // The check of a deferred foreign key is repeated if it has found no parent.
-    const bool is_missing_parent =
-        read.is_key_check() && has_turn(read) &&
-        !TRY(find_position(rows_.pages_->get_view(), read.tree, read.range.begin))
-             .has_key(read.range.begin);
-    if (is_search || is_missing_parent || read.is_validated_search ||
+    if (is_search || TRY(is_missing_parent(read)) || read.is_validated_search ||
         (read.mode == ReadMode::kSnapshot && rows_.statement_count_ > 1)) {
       read.protect();
     }

@@ -53,7 +53,8 @@ class WaitingStatement {
   [[nodiscard]] bool may_precede_holder() const;
   [[nodiscard]] std::span<KeyRead> get_reads() const;
   [[nodiscard]] bool has_turn(const KeyRead& read) const;
-  [[nodiscard]] bool needs_current_snapshot(const KeyRead& read) const;
+  Result<bool> is_missing_parent(const KeyRead& read) const;
+  Result<bool> needs_current_snapshot() const;
   void compare_locks_by_row() const;
   Result<bool> has_changed_read(bool compares_all_reads) const;
   [[nodiscard]] Result<void> protect_reads() const;
