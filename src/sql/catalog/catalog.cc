@@ -246,12 +246,14 @@ Catalog Catalog::trace_lookups(CatalogDependencies& dependencies) const {
 bool Catalog::shares_dependencies(const Catalog& other,
                                   const CatalogDependencies& dependencies) const {
   if (dependencies.includes_all_objects) return objects_.is_same_version(other.objects_);
+  const auto shares_options = [&](ObjectId id) {
+    return std::ranges::equal(list_options({id}), other.list_options({id}));
+  };
   return roles_by_name_.is_same_version(other.roles_by_name_) &&
          routines_by_name_.is_same_version(other.routines_by_name_) &&
-         types_by_name_.is_same_version(other.types_by_name_) &&
-         options_by_owner_.is_same_version(other.options_by_owner_) &&
+         types_by_name_.is_same_version(other.types_by_name_) && shares_options(0) &&
          std::ranges::all_of(dependencies.object_ids, [&](ObjectId id) {
-           return find_any_object(id) == other.find_any_object(id);
+           return find_any_object(id) == other.find_any_object(id) && shares_options(id);
          });
 }
 
@@ -446,6 +448,8 @@ std::span<const ForeignKeyReference> Catalog::get_referencing_keys(ObjectId tabl
 }
 
 std::span<const ObjectOption* const> Catalog::list_options(OptionOwner owner) const {
+  if (owner.scope != OptionOwner::Scope::kDefinition) record_listing();
+  if (dependencies_ != nullptr) dependencies_->object_ids.insert(owner.object_id);
   return get_list(options_by_owner_, owner);
 }
 
