@@ -307,6 +307,25 @@ Result<bool> has_definition(CatalogEditor& editor, TableSchema table, const Inde
          encode(other.columns) == encode(index.columns);
 }
 
+// Returns whether the name has the form that CREATE INDEX without a name gives.
+bool has_generated_name(const IndexSchema& index) {
+  const std::string_view name = index.name;
+  return name.substr(0, name.find_last_not_of("0123456789") + 1).ends_with("_idx");
+}
+
+Result<void> resume_index(CatalogEditor& editor, const TableSchema& table, const IndexSchema& index,
+                          bool is_standalone) {
+  const std::string schema(editor.get_catalog().get_namespace_of(table.id));
+  TRY(reindex_relation(
+      editor, {.kind = ast::ObjectKind::kIndex, .name = {.schema = schema, .name = index.name}},
+      is_standalone));
+  for (PostCommitTask& task : editor.get_result().tasks) {
+    if (task.kind == PostCommitTask::Kind::kRebuildIndex)
+      task.kind = PostCommitTask::Kind::kResumeIndex;
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<ExistingRows> choose_existing_rows(CatalogEditor& editor, const TableSchema& table,
@@ -458,14 +477,14 @@ Result<void> create_index(CatalogEditor& editor, const ast::CreateIndex& stateme
   const std::string& name = statement.index.name;
   // The build of an incomplete index may be running, or its writer may have died. A repetition
   // completes the index either way, and another definition replaces it.
+  for (const IndexSchema& index : table.indexes) {
+    if (!index.is_readable && (name.empty() ? has_generated_name(index) : index.name == name) &&
+        TRY(has_definition(editor, table, index, statement.index))) {
+      return resume_index(editor, table, index, is_standalone);
+    }
+  }
   const auto existing = std::ranges::find(table.indexes, name, &IndexSchema::name);
   if (existing != table.indexes.end() && !existing->is_readable) {
-    if (TRY(has_definition(editor, table, *existing, statement.index))) {
-      const std::string schema(editor.get_catalog().get_namespace_of(table.id));
-      return reindex_relation(
-          editor, {.kind = ast::ObjectKind::kIndex, .name = {.schema = schema, .name = name}},
-          is_standalone);
-    }
     TRY(drop_constraint(editor, {table.id, existing->id}, /*cascades=*/false));
   }
   if (statement.if_not_exists &&

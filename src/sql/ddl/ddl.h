@@ -28,6 +28,8 @@ struct PostCommitTask {
     // Like kBuildConstraint, but a failure leaves the constraint as it is.
     kValidateConstraint,
     kRebuildIndex,
+    // Like kRebuildIndex, for a repeated CREATE INDEX. A duplicate key drops the incomplete index.
+    kResumeIndex,
     kPropagateForeignKey,
     // Removes the schema proposals of writers that have died.
     kEraseProposals,

@@ -78,6 +78,15 @@ class ConstraintTask {
     return drop_on_failure(replace_index(index_id));
   }
 
+  // After any other failure than a duplicate key, the build can be resumed again.
+  Result<void> resume_index() {
+    const ConstraintId index = constraint_;
+    Result<void> result = rebuild_index();
+    if (result || result.error()->code != ErrorCode::kUniqueViolation) return result;
+    constraint_ = index;
+    return drop_on_failure(std::move(result));
+  }
+
   // Checks the existing rows. A rewrite changes rows without checking an incomplete constraint, so
   // the scan starts again after one, even if it commits just before the last step.
   Result<void> validate_constraint() {
@@ -315,6 +324,8 @@ Result<void> dispatch_task(const PostCommitTask& task, ConstraintTask& constrain
       return constraint.drop_on_failure(constraint.validate_constraint());
     case PostCommitTask::Kind::kRebuildIndex:
       return constraint.rebuild_index();
+    case PostCommitTask::Kind::kResumeIndex:
+      return constraint.resume_index();
     case PostCommitTask::Kind::kValidateConstraint:
       return constraint.validate_constraint();
     case PostCommitTask::Kind::kPropagateForeignKey:
