@@ -25,3 +25,8 @@ One more search of the markers for each such delete.
 ## Test
 
 `compaction_fails_lone_transaction.py`
+
+## What the fix costs
+
+An independent model tester found that a large `DELETE` now adds a marker for a key that has one, and can lose on that leaf to short updates
+(`tests/known_issues/large_delete_loses_on_marker_leaf.py`). The third attempt committed. The fix stays, because the old failure needed no rival.
