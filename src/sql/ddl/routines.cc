@@ -52,6 +52,8 @@ Result<void> add_parameter(StatementContext& context, const ast::CreateRoutine::
       return make_definition_error("only an input parameter can have a default");
     parameter.default_sql = TRY(format_default(
         context, is_polymorphic_type(type) ? Type() : parameter.type, *syntax.default_value));
+    // Unlike a column, a parameter without a default is a required one.
+    if (parameter.default_sql.empty()) parameter.default_sql = "NULL";
   }
   if (parameter.mode == ParameterMode::kVariadic && !is_array_type(type) &&
       type != TypeId::kAnyArray) {

@@ -76,7 +76,7 @@ class Proposer {
   // A concurrent write is ordered before the transaction, which may then discard it. That order is
   // wrong if the transaction has read the table without the write, or if its client already knew
   // that the name refers to new storage. A read of a private index conflicts with no write, and a
-  // write that a read has missed would miss a new trigger too.
+  // write that a read has missed would miss a new trigger, default or meaning of a column too.
   Result<void> add_removals(const TableSchema& old_table) {
     const UsedTrees& uses = context_.used_trees;
     const auto [trees, discards_data, reuses_name, leaves_partitioned_table] =
@@ -92,7 +92,7 @@ class Proposer {
     // The change feed would send a write that the transaction has not seen after the truncation.
     const bool shows_order = is_interactive_ || old_table.published_table_id != 0;
     const bool loses_writes = has_read(old_table)
-                                  ? discards_data || reuses_name || changes_triggers(old_table)
+                                  ? discards_data || reuses_name || changes_writes(old_table)
                                   : discards_data && reuses_name && shows_order;
     if (!loses_writes && !uses.has_read_other_index(old_table)) return {};
     return exclude_concurrent_writes(old_table);
@@ -255,9 +255,29 @@ class Proposer {
     return {};
   }
 
-  [[nodiscard]] bool changes_triggers(const TableSchema& old_table) const {
+  // Returns whether a write could have another effect under the new definition. A proposal
+  // enforces the validated constraints, and a new column has its default in every row.
+  [[nodiscard]] bool changes_writes(const TableSchema& old_table) const {
     const auto* table = catalog_->find_object<TableSchema>(old_table.id);
-    return table != nullptr && encode(table->triggers) != encode(old_table.triggers);
+    if (table == nullptr || table == &old_table) return false;
+    const auto is_same_column = [](const ColumnSchema& left, const ColumnSchema& right) {
+      return left.name == right.name && left.default_sql == right.default_sql;
+    };
+    const auto adds_unvalidated = [](const auto& constraints, const auto& old_constraints) {
+      return std::ranges::any_of(constraints, [&](const auto& constraint) {
+        return !constraint.is_validated &&
+               std::ranges::none_of(old_constraints, [&](const auto& old_constraint) {
+                 return old_constraint.name == constraint.name;
+               });
+      });
+    };
+    return table->name != old_table.name ||
+           catalog_->get_namespace_of(table->id) != old_catalog_.get_namespace_of(table->id) ||
+           std::ranges::mismatch(old_table.columns, table->columns, is_same_column).in1 !=
+               old_table.columns.end() ||
+           adds_unvalidated(table->checks, old_table.checks) ||
+           adds_unvalidated(table->foreign_keys, old_table.foreign_keys) ||
+           encode(table->triggers) != encode(old_table.triggers);
   }
 
   Result<bool> has_read_counter(const TableSchema& old_table) const {

@@ -237,8 +237,13 @@ Result<std::shared_ptr<CachedPlan>> NestedStatementExecutor::prepare_portal(
     return make_error(ErrorCode::kFeatureNotSupported,
                       "{} inside another statement is not supported", *command);
   }
+  // A replay would repeat these after the client's later ones, which it does not repeat.
+  const bool changes_session =
+      context_.statement->is_running_plan &&
+      statement.parsed->is_any_utility<ast::Listen, ast::Prepare, ast::Deallocate>();
+  if (changes_session) context_.transaction_state.replay_log.stop_recording();
   if (context_.transaction_state.execution.kind == ExecutionKind::kReplay &&
-      !statement.parsed->is_replayable()) {
+      (changes_session || !statement.parsed->is_replayable())) {
     return make_error(ErrorCode::kTransactionRollback,
                       "The replay has reached a statement of a routine that cannot be replayed.");
   }

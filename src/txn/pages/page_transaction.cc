@@ -219,7 +219,7 @@ Result<bool> PageTransaction::erase(TreeId tree, std::string_view key) {
   TRY(begin_operation(tree, key));
   last_leaf_.reset();
   const bool is_erased = TRY(erase_entry(*this, tree, key));
-  if (!is_erased) TRY(observe_key(tree, key));
+  TRY(is_erased ? finish_write() : observe_key(tree, key));
   return is_erased;
 }
 
@@ -292,7 +292,12 @@ Result<void> PageTransaction::apply_sorted_writes(
     const bool is_last_of_tree =
         index + 1 == writes.size() || writes[index + 1]->tree != write.tree;
     if (!write.value) {
-      if (!TRY(erase(write.tree, write.key))) TRY(handle_absent_key(write));
+      if (!TRY(erase(write.tree, write.key))) {
+        TRY(handle_absent_key(write));
+        // The change feed shows an entry that is inserted and erased again, so a later check of its
+        // leaf must depend on this commit.
+        TRY(contains(write.tree, write.key, ReadMode::kExclusive));
+      }
     } else if (is_small || (is_last_of_tree && keys.empty())) {
       TRY(put_entry(write.tree, write.key, *write.value, write.is_row));
     } else {
