@@ -15,7 +15,8 @@ A node that awaits a restore removed `wal/` and `pages/` themselves.
 
 ## Fix
 
-It removes only their entries. `create-volume` still requires that both are absent, so the link or the
+It removes only the entries whose names a node creates. The first fix removed every entry. An independent model tester
+showed that this erased a backup repository on the linked disk, and the target of the `quarantine` link. `create-volume` still requires that both are absent, so the link or the
 mount follows that command.
 
 ## Cost
@@ -24,4 +25,5 @@ None.
 
 ## Test
 
-`tests/regressions/restore_removes_link_to_page_disk.py`.
+`tests/regressions/restore_removes_link_to_page_disk.py`, `restore_erases_other_files_behind_linked_pages.py` and
+`restore_breaks_quarantine_link.py`.

@@ -38,7 +38,11 @@ first such slot and dropping the last one are schema changes, which can fail ope
 `pgoutput`, as does `ChangeFeedTest.OnlyPublishedTablesAndEventsAreRecorded`.
 
 A renaming reads every stored version. If two publications exchange their names, a lagging consumer
-gets the earlier changes of both.
+gets the earlier changes of both. So it does if one takes the name of a dropped one: the first fix used only the dropped
+one's filter, which an independent model tester found (`publication_renamed_to_used_name_skips_changes.py`).
+
+A writing transaction that creates the first `test_decoding` slot fails by that schema change. The same tester's
+`slot_creation_fails_its_own_transaction.py` is an expected failure.
 
 ## Test
 

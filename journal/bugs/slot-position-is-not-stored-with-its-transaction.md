@@ -36,3 +36,11 @@ One more page in such a commit, and one more read for each slot. Release 0.4.0 i
 `ChangeFeedScenario.AcquisitionSeesALaterCommittedPosition` in the simulator.
 `ChangeFeedTest.PositionIsPartOfTheCommit`, `ConflictInASavepointKeepsThePositionOnlyForACommit`, `CommitFailsAfterItsWriterHasLostTheSlot` and
 `RollbackToASavepointRestoresThePosition`, which run on the simulated cluster, and the three scripts in `tests/regressions`.
+
+## Later finds
+
+An independent model tester found two more cases. A `pg_replication_slot_advance` at the start of a pipeline counted as a whole transaction, and
+was stored at once. It now waits for the commit (`tests/regressions/pipelined_slot_advance_survives_failed_transaction.py`).
+
+A cursor over a slot's changes survives a `ROLLBACK TO` that resets the position, so those changes repeat. Keeping the position for every cursor would lose the
+changes of one that the rollback closes. `tests/known_issues/cursor_over_slot_repeats_changes_after_savepoint.py` is an expected failure.

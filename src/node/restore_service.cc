@@ -1,5 +1,7 @@
 #include <spdlog/spdlog.h>
 
+#include <regex>
+
 #include "base/checksum.h"
 #include "node/node_process.h"
 #include "platform/file_disk.h"
@@ -38,14 +40,19 @@ LogHeaders create_close_markers(const LogHeaders& last_headers) {
   return markers;
 }
 
-// Keeps the directory itself, which can be a mount point or a symbolic link to another disk.
+// Removes only the entries that a node creates. path can be a mount point or a symbolic link to
+// a disk that has other contents.
 Result<void> clear_directory(const std::filesystem::path& path) {
+  static const std::regex own_name_pattern(
+      R"(\d{6,}\.(log|sst|blob|dbtmp)(\.trash)?|(MANIFEST|OPTIONS)-\d+(\.dbtmp)?|CURRENT|IDENTITY|LOCK|)"
+      R"((owner|wal|log|compaction)-[-0-9a-f]+(\.tmp)?|)"
+      R"(batch\.tmp|read-probe|records-lost|loading|damaged|unreadable)");
   if (!TRY(probe_path(path))) return {};
   std::error_code error;
   for (std::filesystem::directory_iterator entry(path, error), end; entry != end;
        entry.increment(error)) {
-    // A file system of its own has this directory, which only root may remove.
-    if (entry->path().filename() != "lost+found") TRY(remove_directory(entry->path()));
+    if (std::regex_match(entry->path().filename().native(), own_name_pattern))
+      TRY(remove_directory(entry->path()));
   }
   if (error) return make_file_error("list", path, error.value());
   return {};

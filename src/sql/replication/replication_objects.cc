@@ -80,7 +80,7 @@ Result<void> advance_slot(StatementContext& statement_context, Arguments argumen
   // Without a write that could fail, success must mean that the position is stored.
   if (const TransactionState& state = context.transaction_state;
       state.status == TransactionStatus::kIdle && !state.has_other_statement &&
-      !state.execution.has_writing_statement) {
+      !state.may_have_later_statement && !state.execution.has_writing_statement) {
     TRY(convert_unknown_outcome(close_slot_cursor(context, name, lsn)));
   }
   return append_row({arguments[0], make_value(lsn)});

@@ -99,6 +99,7 @@ Result<void> Batch::start_portal(Portal& portal) {
   TransactionState& state = session_.context.transaction_state;
   state.has_other_statement |=
       std::exchange(state.has_statement, true) || (!portal.commits_at_sync && step_count_ > 1);
+  state.may_have_later_statement = !ends_transaction_;
   return session_.executor.start_portal(portal, is_standalone_);
 }
 
