@@ -33,8 +33,8 @@ inline constexpr std::string_view kControlClientName = "admin";
 // Raise `newest` with every incompatible change to frames or messages. A rolling upgrade requires
 // that `oldest` is at most the previous release's `newest`.
 struct ProtocolVersions {
-  std::uint32_t oldest = 7;
-  std::uint32_t newest = 7;
+  std::uint32_t oldest = 8;
+  std::uint32_t newest = 8;
 };
 
 struct Credentials {

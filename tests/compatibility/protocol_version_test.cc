@@ -5,9 +5,9 @@
 namespace quorate {
 namespace {
 
-// Nodes of versions 1 to 6 would misread the present messages.
+// Nodes of versions 1 to 7 would misread the present messages.
 TEST(ReleasedProtocolTest, IsRefused) {
-  EXPECT_GT(ProtocolVersions().oldest, 6);
+  EXPECT_GT(ProtocolVersions().oldest, 7);
 }
 
 }  // namespace
