@@ -1,7 +1,7 @@
 # Open leads
 
 These are suspicions of independent model testers, and have no script. Some may have been fixed with a
-related bug. The confirmed open bugs are the [known issues](../docs/known-issues.md).
+related bug. The confirmed open bugs are the [known issues](../README.md#known-issues).
 
 ## Leads at commit `9e4685c`
 
@@ -63,6 +63,14 @@ related bug. The confirmed open bugs are the [known issues](../docs/known-issues
 
 ## From reading the code
 
+- A table lock fails its open readers only when its holder ends. A `READ COMMITTED` reader that commits before the holder's rollback, or beside
+  DDL that is rolled back, can form a cycle with that holder's reads. Rule B of the design review, a counter at the request, would close that.
+- Under `READ COMMITTED` with replay, a write's positive row count can be outdated, and a rollback reports nothing.
+- After a write under `READ COMMITTED`, a name that still resolves keeps its old definition.
+- A restart of a sequence misses an open insert of a value that its client had fetched before, unless a default, trigger or lock ties the table to it.
+- The bodies of temporary functions, prepared statements and custom settings count towards no memory limit.
+- Pages that release 0.4.0 copied have no page bound (D7), and the bound ignores an unchosen entry at the same index.
+- `GenerationRegistry::store_entries` does not repeat a failed write.
 - An upgrade from 0.1.0 needs `force-restart` if two replicas lag and two WALs were truncated after their checkpoints.
 - Three storage nodes that stopped at different membership versions may [wait for each other](bugs/stale-nodes-wait-for-each-other.md).
 - Thousands of waiters that each hold another lock read the whole lock table every `deadlock_timeout`.

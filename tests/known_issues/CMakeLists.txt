@@ -1,4 +1,4 @@
-# Each script shows a bug of docs/known-issues.md or a documented limit, and is an expected failure.
+# Each script shows one of the known issues of README.md, and is an expected failure.
 # Once its bug is fixed, the script moves to tests/regressions.
 file(GLOB scripts CONFIGURE_DEPENDS *.py)
 foreach(script IN LISTS scripts)
@@ -9,6 +9,6 @@ foreach(script IN LISTS scripts)
   file(STRINGS ${script} timing_marker REGEX "^Depends on timing\\.$")
   if(timing_marker)
     set_tests_properties(expected_failure.${name}
-      PROPERTIES SKIP_REGULAR_EXPRESSION "(^|\n)(PASS\n|UNDECIDED: )")
+      PROPERTIES SKIP_REGULAR_EXPRESSION "(^|\n)(PASS\n|SKIPPED: )")
   endif()
 endforeach()

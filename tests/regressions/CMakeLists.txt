@@ -6,6 +6,7 @@ function(add_reproduction_test script label)
            COMMAND /usr/bin/python3 -B ${script} --quorate $<TARGET_FILE:quorate>
            WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
   set_tests_properties(${label}.${name} PROPERTIES LABELS "${label};extended" PROCESSORS 2
+                       SKIP_REGULAR_EXPRESSION "(^|\n)SKIPPED: "
                        TIMEOUT 600 ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/regressions)
 endfunction()
 
@@ -16,9 +17,8 @@ foreach(script IN LISTS scripts)
 endforeach()
 # It waits for a timeout of 2 minutes, so it starts first.
 set_tests_properties(regression.vanished_client_keeps_locks PROPERTIES PROCESSORS 1 COST 1000)
-# Its setup needs a kill within 50 ms of a commit, and reports a miss as undecided.
-set_tests_properties(regression.replaced_entry_reports_false_loss
-  PROPERTIES SKIP_REGULAR_EXPRESSION "(^|\n)UNDECIDED: ")
-# Debian has no S3 server, and micromamba may be absent.
-set_tests_properties(regression.s3_repository_restores_every_commit
-  PROPERTIES SKIP_REGULAR_EXPRESSION "SeaweedFS is not installed")
+# Debian has no S3 server, and micromamba may be absent on a developer's machine.
+if(NOT DEFINED ENV{CI})
+  set_tests_properties(regression.s3_repository_restores_every_commit
+    PROPERTIES SKIP_REGULAR_EXPRESSION "SeaweedFS is not installed")
+endif()

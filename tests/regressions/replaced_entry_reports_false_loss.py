@@ -17,7 +17,7 @@ import time
 from pathlib import Path
 
 import psycopg
-from harness import BugFound, run_reproduction, start_cluster, wait_until
+from harness import BugFound, TriggerMissed, run_reproduction, start_cluster, wait_until
 
 STORAGE_NODES = [f"storage-{number}" for number in range(1, 10)]
 WRITERS = ["writer-1", "writer-2", "writer-3"]
@@ -74,7 +74,7 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         holders = {path.parts[-3] for path in directory.glob("storage-*/wal/wal-*")
                    if b"UNCHOSEN" in path.read_bytes()}
         if holders != (set() if options.control else {"storage-7"}):
-            raise RuntimeError(f"expected the entry only on storage-7, got {holders}")
+            raise TriggerMissed(f"expected the entry only on storage-7, got {holders}")
         for name in set(STORAGE_NODES) - {"storage-7", "storage-8"}:
             shutil.rmtree(directory / name)
         shutil.move(options.scratch_directory / "storage-4", directory / "storage-4")
