@@ -33,8 +33,12 @@ bool has_same_definition(const Catalog& old_catalog, const Catalog& catalog, Obj
     return view->sql == std::get<ViewSchema>(*old_object).sql;
   const auto& old_table = std::get<TableSchema>(*old_object);
   const auto& table = std::get<TableSchema>(*object);
+  // From the parent upward. An attachment appends to them, and a detachment removes some.
+  const auto old_ancestors = list_partition_ancestors(old_catalog, old_table);
+  const auto ancestors = list_partition_ancestors(catalog, table);
   return table.get_clustered_index().tree == old_table.get_clustered_index().tree &&
-         !has_left_partitioned_table(old_catalog, old_table, catalog) &&
+         std::ranges::mismatch(old_ancestors, ancestors, {}, &TableSchema::id, &TableSchema::id)
+                 .in1 == old_ancestors.end() &&
          std::ranges::equal(old_table.columns, table.columns, are_columns_equal) &&
          std::ranges::equal(old_table.checks, table.checks, {}, &CheckConstraint::name,
                             &CheckConstraint::name);
