@@ -1,6 +1,7 @@
 #include "sql/binder/coercion.h"
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "sql/binder/bind_record.h"
 #include "sql/binder/collation.h"
@@ -111,15 +112,38 @@ int get_time_precision_rank(TypeId type) {
   return type == TypeId::kDate ? 1 : 0;
 }
 
-Result<void> trace_literal(StatementState& state, int position, Type type, const Value& value,
-                           bool depends_on_session) {
+// Returns a spelling of the timestamptz literal text with its own local time and UTC offset. A date
+// or timestamp ignores the offset, and so reads the same value from both.
+Result<std::string> format_with_own_offset(StatementContext& context, std::string_view text) {
+  const Value local_time = TRY(parse_text({TypeId::kTimestamp}, text, context.evaluation));
+  const Value instant = TRY(parse_text({TypeId::kTimestampTz}, text, context.evaluation));
+  const StoredSqlScope scope(context);
+  const std::string local_text = format_value(TypeId::kTimestamp, local_time, context.evaluation);
+  if (local_text.ends_with("infinity")) return local_text;
+  const std::int64_t offset_seconds =
+      (local_time.get_integer() - instant.get_integer()) / 1'000'000;
+  const std::int64_t seconds = std::abs(offset_seconds);
+  return fmt::format("{} {}{:02}:{:02}:{:02}", local_text, offset_seconds < 0 ? '-' : '+',
+                     seconds / 3600, seconds / 60 % 60, seconds % 60);
+}
+
+Result<void> trace_literal(StatementState& state, int position, const Value& text, Type type,
+                           const Value& value, bool depends_on_session) {
   if (state.trace == nullptr || value.is_null()) return {};
   const std::size_t object_count = state.trace->named_objects.size();
   TRY(trace_named_objects(state, type.id, value));
   if (state.current_view != nullptr || position == 0) return {};
   BindingTrace::Literal& literal = state.trace->literals[position];
   // BETWEEN and IN can read one literal in several types. The text of the most precise serves all.
-  if (get_time_precision_rank(literal.type.id) > get_time_precision_rank(type.id)) return {};
+  const int old_rank = get_time_precision_rank(literal.type.id);
+  const int rank = get_time_precision_rank(type.id);
+  const bool was_zoned = literal.type.id == TypeId::kTimestampTz;
+  if (old_rank > 0 && rank > 0 && was_zoned != (type.id == TypeId::kTimestampTz)) {
+    literal = {.type = {TypeId::kTimestampTz},
+               .absolute_text = TRY(format_with_own_offset(state.context, text.get_string()))};
+    return {};
+  }
+  if (was_zoned || old_rank > rank) return {};
   literal = {.type = type.get_base_type()};
   if (type.id == TypeId::kRegclass) literal.relation_id = value.get_integer();
   if (type.id == TypeId::kRegtype) literal.named_type = static_cast<TypeId>(value.get_integer());
@@ -147,7 +171,7 @@ Result<Value> convert_literal(StatementState& state, const Value& literal, int p
       !is_object_name && cast.get_volatility() != Volatility::kImmutable && !literal.is_null();
   // A stored literal keeps the digits that the precision of type rounds, because type can change.
   const bool is_rounded = state.trace != nullptr && depends_on_session && type.typmod != kNoTypmod;
-  TRY(trace_literal(state, position, type,
+  TRY(trace_literal(state, position, literal, type,
                     is_rounded
                         ? TRY(parse_text({type.id}, literal.get_string(), state.context.evaluation))
                         : value,

@@ -56,3 +56,15 @@ TABLE current_periods;
 -- unsupported
 CREATE VIEW mixed_periods AS SELECT 'today' IN (label, ends_on) FROM periods;
 CREATE VIEW mixed_periods AS SELECT 'today' IN (ends_on, label) FROM periods;
+
+-- A date or timestamp ignores the UTC offset of a literal that is a timestamptz too.
+CREATE TABLE tariffs (first_day date, starts_at timestamp, expires_at timestamptz);
+INSERT INTO tariffs VALUES ('2020-01-01', '2020-01-01 00:30', '2019-12-31 22:30Z'), ('2019-12-31', '2019-12-31 22:30', '2020-01-01 06:00Z');
+CREATE VIEW valid_tariffs AS SELECT first_day,
+  '2020-01-01 00:30 +02' BETWEEN first_day AND expires_at AS has_day,
+  '2020-01-01 00:30 +02' BETWEEN expires_at AND starts_at AS has_time,
+  '2020-01-01 00:30 -05:30' IN (first_day, expires_at, expires_at) AS is_behind_utc,
+  '2020-01-01 00:30 Asia/Tokyo' IN (expires_at, starts_at, expires_at) AS has_zone_name,
+  '0044-03-15 12:00 BC' BETWEEN first_day AND expires_at AS has_era,
+  'infinity' BETWEEN first_day AND expires_at AS is_infinite FROM tariffs;
+SELECT * FROM valid_tariffs ORDER BY first_day;
