@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <ranges>
+
 #include "base/codec.h"
 #include "runtime/fiber.h"
 #include "sql/catalog/catalog_store.h"
@@ -31,6 +34,7 @@ constexpr ErrorCode kMarkerPending = ErrorCode::kLockNotAvailable;
 struct Marker {
   // Unique to a transaction.
   std::string owner_id;
+  WriterEpoch writer_epoch{};
   // How long a rival waits before it erases the marker.
   std::int64_t timeout_ms = 0;
   bool is_sealed = false;
@@ -55,6 +59,12 @@ Result<void> write_marker(Transaction& transaction, const std::string& counter_k
 Result<void> lock_guard(Transaction& transaction) {
   TRY(transaction.contains(kDropGuardTree, "", ReadMode::kExclusive));
   return {};
+}
+
+Failure make_rival_error(const SequenceSchema& sequence) {
+  return make_conflict_error(fmt::format(
+      R"(values that another session has taken from sequence "{}" during its replacement)",
+      sequence.name));
 }
 
 }  // namespace
@@ -103,7 +113,8 @@ Result<void> ReplacedCounters::store_marker(Transaction& transaction,
                                             const SequenceParameters& parameters) {
   TRY(erase_rival_marker(transaction, parameters, {}));
   Markers& markers = get_markers();
-  Marker marker{.owner_id = markers.owner_id};
+  Marker marker{.owner_id = markers.owner_id,
+                .writer_epoch = context_.shared.transaction_manager.get_writer_epoch()};
   if (context_.is_one_shot() || markers.is_retry) {
     marker.timeout_ms = choose_timeout() / 1ms;
     markers.awaited_keys.insert(parameters.counter_key);
@@ -128,23 +139,100 @@ Duration ReplacedCounters::choose_timeout() const {
 bool ReplacedCounters::needs_private_counter(const SequenceSchema& sequence) const {
   const ExecutionState& execution = context_.transaction_state.execution;
   const Catalog& old_catalog = *execution.snapshot_catalog;
+  const auto is_old_table = [&](ObjectId id) { return old_catalog.find_any_object(id) != nullptr; };
+  if (const PrivateCounter* counter = find_private_counter(sequence.counter_key))
+    return counter->catalog->find_object<SequenceSchema>(sequence.id) != &sequence;
   // A client or a routine can store the values of sequence in a table whose defaults omit it.
   return old_catalog.find_object<SequenceSchema>(sequence.id) != &sequence ||
          !execution.is_shared_by_locked_table.empty() ||
-         std::ranges::any_of(context_.used_trees.get_altered_table_ids(), [&](ObjectId id) {
-           return old_catalog.find_any_object(id) != nullptr;
-         });
+         std::ranges::any_of(execution_.target_table_ids, is_old_table) ||
+         std::ranges::any_of(context_.used_trees.get_altered_table_ids(), is_old_table);
 }
 
 void ReplacedCounters::add_private_counter(const SequenceSchema& sequence,
                                            std::string private_key) {
   execution_.marked_sequence_ids.insert(sequence.id);
-  execution_.private_keys.emplace(sequence.counter_key, std::move(private_key));
+  execution_.private_counters.push_back({.shared_key = sequence.counter_key,
+                                         .private_key = std::move(private_key),
+                                         .catalog = context_.get_catalog()});
+}
+
+const ReplacedCounters::PrivateCounter* ReplacedCounters::find_private_counter(
+    const std::string& shared_key) const {
+  for (const PrivateCounter& counter : std::views::reverse(execution_.private_counters)) {
+    if (counter.shared_key == shared_key) return &counter;
+  }
+  return nullptr;
+}
+
+bool ReplacedCounters::has_private_counter(const SequenceSchema& sequence) const {
+  return find_private_counter(sequence.counter_key) != nullptr;
 }
 
 void ReplacedCounters::apply_private_counter(SequenceParameters& parameters) const {
-  const auto entry = execution_.private_keys.find(parameters.counter_key);
-  if (entry != execution_.private_keys.end()) parameters.counter_key = entry->second;
+  if (const PrivateCounter* counter = find_private_counter(parameters.counter_key))
+    parameters.counter_key = counter->private_key;
+}
+
+Result<void> ReplacedCounters::advance_replaced_counters(Transaction& transaction,
+                                                         const Catalog& newest_catalog,
+                                                         const SequenceSchema& sequence,
+                                                         const SequenceCounter& counter,
+                                                         bool is_assignment) {
+  const PrivateCounter* const current = find_private_counter(sequence.counter_key);
+  if (current == nullptr) [[likely]] {
+    return {};
+  }
+  const auto advance_to_counter = [&](const SequenceParameters& parameters) -> Result<void> {
+    const SequenceCounter old_counter = TRY(read_counter(transaction, parameters));
+    const bool is_behind = old_counter.last_value == counter.last_value
+                               ? counter.is_called && !old_counter.is_called
+                               : parameters.is_before(old_counter.last_value, counter.last_value);
+    // A value out of bounds follows an ALTER SEQUENCE, with which PostgreSQL rolls it back.
+    const bool advances = is_behind && parameters.minimum <= counter.last_value &&
+                          counter.last_value <= parameters.maximum;
+    if (!advances && !is_assignment) return {};
+    SequenceCounter new_counter = advances ? counter : old_counter;
+    // The new generation discards the ranges that precede the position of a setval.
+    new_counter.generation = old_counter.generation + (is_assignment ? 1 : 0);
+    if (advances) TRY(erase_rival_marker(transaction, parameters, {}));
+    return write_counter(transaction, parameters, new_counter);
+  };
+  // A committed RESTART or DROP has erased the shared counter.
+  const auto committed = find_sequence_parameters(newest_catalog, sequence.id);
+  if (committed && committed->counter_key == sequence.counter_key)
+    TRY(advance_to_counter(*committed));
+  for (const PrivateCounter& earlier : execution_.private_counters) {
+    if (&earlier == current || earlier.shared_key != sequence.counter_key) continue;
+    SequenceParameters parameters = get_sequence_parameters(
+        *earlier.catalog, *earlier.catalog->find_object<SequenceSchema>(sequence.id));
+    parameters.counter_key = earlier.private_key;
+    TRY(advance_to_counter(parameters));
+  }
+  return {};
+}
+
+Result<void> ReplacedCounters::check_private_value(Transaction& transaction,
+                                                   const SequenceSchema& sequence,
+                                                   std::int64_t value) {
+  if (!has_private_counter(sequence) || TRY(has_own_marker(transaction, sequence.counter_key)))
+    return {};
+  const SequenceParameters parameters = get_sequence_parameters(*context_.catalog, sequence);
+  if (parameters.is_before(TRY(read_counter(transaction, parameters)).last_value, value)) return {};
+  context_.transaction_state.execution.has_outdated_sequence = true;
+  return make_rival_error(sequence);
+}
+
+void ReplacedCounters::roll_back_to(std::size_t private_counter_count) {
+  if (private_counter_count < execution_.private_counters.size())
+    execution_.private_counters.resize(private_counter_count);
+}
+
+void ReplacedCounters::record_new_value(ObjectId sequence_id, std::int64_t value) {
+  auto& [minimum, maximum] =
+      execution_.new_value_bounds.try_emplace(sequence_id, value, value).first->second;
+  minimum = std::min(minimum, value);
+  maximum = std::max(maximum, value);
 }
 
 void ReplacedCounters::record_assignment(const std::string& counter_key,
@@ -200,8 +288,7 @@ Result<void> ReplacedCounters::adopt_private_counters() {
   for (const ObjectId id : execution_.marked_sequence_ids) {
     const auto* sequence = context_.catalog->find_object<SequenceSchema>(id);
     // A later RESTART or DROP has made the private counter obsolete.
-    if (sequence != nullptr && execution_.private_keys.contains(sequence->counter_key))
-      sequences.push_back(*sequence);
+    if (sequence != nullptr && has_private_counter(*sequence)) sequences.push_back(*sequence);
   }
   if (sequences.empty()) return {};
   std::unique_ptr<CatalogEditor> editor =
@@ -209,8 +296,15 @@ Result<void> ReplacedCounters::adopt_private_counters() {
   for (SequenceSchema& sequence : sequences) {
     context_.transaction_state.execution.post_commit_tasks.push_back(
         {.kind = PostCommitTask::Kind::kEraseSequenceCounter, .counter_key = sequence.counter_key});
-    sequence.counter_key = execution_.private_keys.at(sequence.counter_key);
+    sequence.counter_key = find_private_counter(sequence.counter_key)->private_key;
     TRY(editor->put_object(std::move(sequence)));
+  }
+  // The commit conflicts with the inserts into a changed table, whatever the source of their ids.
+  const Catalog& old_catalog = *context_.transaction_state.execution.snapshot_catalog;
+  for (const ObjectId id : execution_.target_table_ids) {
+    const auto* table = context_.catalog->find_object<TableSchema>(id);
+    if (table != nullptr && table == old_catalog.find_object<TableSchema>(id))
+      TRY(editor->put_object(*table));
   }
   std::shared_ptr<const Catalog> catalog = editor->take_result().catalog;
   editor.reset();
@@ -253,7 +347,6 @@ Result<bool> ReplacedCounters::seal_marker(Transaction& transaction,
   const Catalog& old_catalog = *execution.snapshot_catalog;
   const SequenceParameters old_parameters = get_sequence_parameters(old_catalog, old_sequence);
   const SequenceParameters parameters = get_sequence_parameters(*context_.catalog, successor);
-  // The transaction's own values of a new counter can repeat old ones too, so its start counts.
   SequenceCounter start{.last_value = parameters.initial_value};
   const auto* shared_successor = old_catalog.find_object<SequenceSchema>(successor.id);
   if (shared_successor != nullptr && shared_successor->counter_key == successor.counter_key) {
@@ -262,23 +355,32 @@ Result<bool> ReplacedCounters::seal_marker(Transaction& transaction,
              entry != execution_.assigned_counters.end()) {
     start = entry->second;
   }
-  const Result<std::int64_t> first_value = get_next_value(parameters, start, successor.name);
+  std::optional<std::int64_t> first_value;
+  if (const Result<std::int64_t> value = get_next_value(parameters, start, successor.name))
+    first_value = *value;
+  // The transaction's own values can repeat old ones too, even if it has since moved the counter.
+  for (const ObjectId id : {old_sequence.id, successor.id}) {
+    const auto entry = execution_.new_value_bounds.find(id);
+    if (entry == execution_.new_value_bounds.end()) continue;
+    const std::int64_t value =
+        parameters.increment > 0 ? entry->second.first : entry->second.second;
+    if (!first_value || parameters.is_before(value, *first_value)) first_value = value;
+  }
   // An exhausted sequence repeats no value.
   if (!first_value) return false;
   const bool is_rewound = !parameters.is_before(
       TRY(read_counter(transaction, old_parameters)).last_value, *first_value);
   if (is_rewound && !TRY(has_own_marker(transaction, old_sequence.counter_key))) {
     execution.has_outdated_sequence = true;
-    return make_conflict_error(fmt::format(
-        R"(values that another session has taken from sequence "{}" during its replacement)",
-        old_sequence.name));
+    return make_rival_error(old_sequence);
   }
   TRY(erase_rival_marker(transaction, old_parameters, {}));
   TRY(write_marker(transaction, old_sequence.counter_key,
                    {.owner_id = get_markers().owner_id,
+                    .writer_epoch = context_.shared.transaction_manager.get_writer_epoch(),
                     .timeout_ms = choose_timeout() / 1ms,
                     .is_sealed = true,
-                    .limit = is_rewound ? std::nullopt : std::optional(*first_value)}));
+                    .limit = is_rewound ? std::nullopt : first_value}));
   return is_rewound;
 }
 
@@ -302,8 +404,16 @@ Result<void> ReplacedCounters::erase_rival_marker(Transaction& transaction,
                                                   const CounterUse& use) {
   if (!TRY(has_rival_marker(transaction, parameters, use))) return {};
   const Marker marker = TRY(read_marker(transaction, parameters.counter_key)).value_or(Marker());
-  if (context_.shared.loop.get_time() - wait_start_time_ < marker.timeout_ms * 1ms)
-    return make_error(kMarkerPending, "another transaction is replacing the sequence");
+  if (marker.timeout_ms > 0 &&
+      !context_.shared.transaction_manager.has_ended(marker.writer_epoch)) {
+    // The time for which a canceled statement has waited counts too.
+    if (std::string encoding = encode(marker); encoding != awaited_marker_) {
+      awaited_marker_ = std::move(encoding);
+      awaited_marker_time_ = wait_start_time_;
+    }
+    if (context_.shared.loop.get_time() - awaited_marker_time_ < marker.timeout_ms * 1ms)
+      return make_error(kMarkerPending, "another transaction is replacing the sequence");
+  }
   if (marker.is_sealed) TRY(lock_guard(transaction));
   TRY(transaction.erase(kSequenceTree, get_sequence_marker_key(parameters.counter_key)));
   return {};
@@ -328,11 +438,10 @@ void ReplacedCounters::rewind_transaction() {
 }
 
 void ReplacedCounters::end_transaction() {
-  execution_.assigned_counters.clear();
+  execution_ = {};
   if (!markers_) [[likely]] {
     return;
   }
-  execution_ = {};
   const bool has_lost = context_.transaction_state.has_lost;
   const MonotonicTime now = context_.shared.loop.get_time();
   lost_duration_ = has_lost ? now - markers_->creation_time : Duration();

@@ -7,21 +7,25 @@
 //   1. The transaction stores a marker beside the old counter. An explicit nextval or a setval of
 //      another session erases it. A one-shot transaction needs one only once it reads the counter.
 //   2. A setval that would move the counter back starts a private counter instead, which the commit
-//      adopts as it does that of a RESTART.
+//      adopts as it does that of a RESTART. The old counter follows the private one forward, so a
+//      rollback discards only the rewind.
 //   3. The commit seals the marker. That fails if it was erased and the new counter starts behind
 //      the old one. Erasing a sealed marker locks kDropGuardTree, as the commit does, so at most
 //      one of the two succeeds.
 //
 // A rival waits for a bounded time before it erases a marker that is sealed, or that belongs to a
-// one-shot transaction or a retry. That affects only liveness.
+// one-shot transaction or a retry, unless its writer's epoch has ended. That affects only liveness.
 
 #include <absl/functional/function_ref.h>
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <span>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "base/result.h"
 #include "runtime/event_loop.h"
@@ -46,10 +50,14 @@ class ReplacedCounters {
 
   // Call after each schema change of an interactive transaction.
   Result<void> mark_changed_sequences();
+  // Call for the table of each ALTER TABLE and CREATE INDEX, which PostgreSQL locks even if the
+  // statement changes nothing.
+  void record_target_table(ObjectId table_id) { execution_.target_table_ids.insert(table_id); }
   // Call before reading the counter of sequence, which is of context.catalog.
   Result<void> mark_read_sequence(const SequenceSchema& sequence);
 
-  // Returns whether the transaction has changed sequence, or has changed or locked any table.
+  // Returns whether the transaction has changed sequence, or has changed or locked any table. If
+  // sequence has a private counter, only a later change of sequence counts.
   [[nodiscard]] bool needs_private_counter(const SequenceSchema& sequence) const;
   // Stores the marker of the counter that parameters name. Requires run_counter_change.
   Result<void> store_marker(Transaction& transaction, const SequenceParameters& parameters);
@@ -57,6 +65,23 @@ class ReplacedCounters {
   void add_private_counter(const SequenceSchema& sequence, std::string private_key);
   // Makes parameters name the private counter that replaces theirs, if there is one.
   void apply_private_counter(SequenceParameters& parameters) const;
+  [[nodiscard]] bool has_private_counter(const SequenceSchema& sequence) const;
+  // Call for each value of counter that is stored for sequence. Advances to it each counter that a
+  // rollback can restore. newest_catalog is that of transaction. Requires run_counter_change.
+  Result<void> advance_replaced_counters(Transaction& transaction, const Catalog& newest_catalog,
+                                         const SequenceSchema& sequence,
+                                         const SequenceCounter& counter, bool is_assignment);
+  // Fails with kSerializationFailure if value is of a private counter, and a rival may have taken
+  // it.
+  Result<void> check_private_value(Transaction& transaction, const SequenceSchema& sequence,
+                                   std::int64_t value);
+  // For savepoints.
+  [[nodiscard]] std::size_t get_private_counter_count() const {
+    return execution_.private_counters.size();
+  }
+  void roll_back_to(std::size_t private_counter_count);
+  // Call for both ends of each range that is reserved from another counter than the snapshot's.
+  void record_new_value(ObjectId sequence_id, std::int64_t value);
   // Call after each setval.
   void record_assignment(const std::string& counter_key, const SequenceCounter& counter);
 
@@ -86,10 +111,22 @@ class ReplacedCounters {
   void end_transaction();
 
  private:
+  struct PrivateCounter {
+    // SequenceSchema::counter_key, and the key that replaces it.
+    std::string shared_key;
+    std::string private_key;
+    // That of the setval.
+    std::shared_ptr<const Catalog> catalog;
+  };
+
   struct Execution {
     std::set<ObjectId> marked_sequence_ids;
-    // Both by the key of a counter.
-    std::map<std::string, std::string> private_keys;
+    std::set<ObjectId> target_table_ids;
+    // In the order of their creation. The last one of each sequence is in use.
+    std::vector<PrivateCounter> private_counters;
+    // The minimum and maximum of the arguments of record_new_value, by sequence.
+    std::map<ObjectId, std::pair<std::int64_t, std::int64_t>> new_value_bounds;
+    // By the key of a counter.
     std::map<std::string, SequenceCounter> assigned_counters;
   };
 
@@ -105,6 +142,7 @@ class ReplacedCounters {
     std::optional<std::uint64_t> sealed_change_count{};
   };
 
+  [[nodiscard]] const PrivateCounter* find_private_counter(const std::string& shared_key) const;
   Markers& get_markers();
   Result<void> mark_sequences(std::span<const SequenceSchema* const> old_sequences);
   [[nodiscard]] Duration choose_timeout() const;
@@ -123,6 +161,9 @@ class ReplacedCounters {
   std::optional<MonotonicTime> retry_deadline_;
   // That of the current run_counter_change.
   MonotonicTime wait_start_time_;
+  // The encoding of the last marker that this session has waited for, and the start of that wait.
+  std::string awaited_marker_;
+  MonotonicTime awaited_marker_time_;
 };
 
 }  // namespace quorate

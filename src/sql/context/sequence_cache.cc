@@ -256,13 +256,16 @@ Result<void> SequenceCache::set_position(const SequenceSchema& sequence,
 
 Result<std::string> SequenceCache::store_position(const SequenceSchema& sequence, State& state,
                                                   SequencePosition position) {
-  const bool may_defer = is_snapshot_counter(sequence, get_own_parameters(sequence)) &&
-                         replaced_counters_.needs_private_counter(sequence);
+  const bool is_private = replaced_counters_.has_private_counter(sequence);
+  const bool may_defer =
+      (is_private || is_snapshot_counter(sequence, get_own_parameters(sequence))) &&
+      replaced_counters_.needs_private_counter(sequence);
   SequenceParameters parameters;
   SequenceCounter new_counter;
   bool is_deferred = false;
   TRY(replaced_counters_.run_counter_change([&](Transaction& transaction) -> Result<void> {
-    parameters = TRY(resolve_parameters(sequence, *TRY(update_newest_catalog(transaction))));
+    const VersionedCatalog& newest = *TRY(update_newest_catalog(transaction));
+    parameters = TRY(resolve_parameters(sequence, newest));
     TRY(check_position(sequence, parameters, position));
     SequenceCounter counter = TRY(read_and_confirm_counter(transaction, sequence, parameters));
     TRY(check_taken_values(transaction, sequence.id, position));
@@ -271,7 +274,9 @@ Result<std::string> SequenceCache::store_position(const SequenceSchema& sequence
     transaction.mark_schema_change(kSequenceTree);
     new_counter = {position.last_value, position.is_called, ++counter.generation};
     is_deferred = may_defer && moves_counter_backward(parameters, counter, position);
-    if (is_deferred) {
+    TRY(replaced_counters_.advance_replaced_counters(transaction, *newest.catalog, sequence,
+                                                     new_counter, /*is_assignment=*/true));
+    if (is_deferred && !is_private) {
       if (parameters.counter_key != sequence.counter_key) {
         context_.transaction_state.execution.has_outdated_sequence = true;
         return make_conflict_error(fmt::format(R"(a restart of sequence "{}")", sequence.name));
@@ -279,6 +284,8 @@ Result<std::string> SequenceCache::store_position(const SequenceSchema& sequence
       // The new generation discards the ranges, so the values follow position after a rollback too.
       TRY(write_counter(transaction, parameters, counter));
       TRY(replaced_counters_.store_marker(transaction, parameters));
+    }
+    if (is_deferred) {
       const UniqueId private_key = context_.generate_unique_id();
       parameters.counter_key.assign(private_key.begin(), private_key.end());
     }
@@ -688,6 +695,7 @@ Result<SequenceCache::Range> SequenceCache::reserve_range(const SequenceSchema& 
         TRY(read_and_confirm_counter(transaction, sequence, range.parameters));
     range.counter = counter;
     range.next_value = TRY(get_next_value(range.parameters, counter, sequence.name));
+    TRY(replaced_counters_.check_private_value(transaction, sequence, range.next_value));
     if (!first_counter) first_counter = counter;
     const bool is_contended = counter != first_counter;
     range.size = choose_range_size(range, state, is_contended);
@@ -714,9 +722,16 @@ Result<SequenceCache::Range> SequenceCache::reserve_range(const SequenceSchema& 
     TRY(replaced_counters_.erase_rival_marker(
         transaction, range.parameters,
         {caller == SequenceCaller::kExplicit, range.counter.last_value}));
+    TRY(replaced_counters_.advance_replaced_counters(transaction, *newest.catalog, sequence,
+                                                     range.counter, /*is_assignment=*/false));
     return write_counter(transaction, range.parameters, range.counter);
   };
   TRY(convert_unknown_outcome(replaced_counters_.run_counter_change(reserve_values)));
+  if (!is_snapshot_counter(sequence, range.parameters)) {
+    replaced_counters_.record_new_value(sequence.id,
+                                        spare_start ? spare_start->first_value : range.next_value);
+    replaced_counters_.record_new_value(sequence.id, range.counter.last_value);
+  }
   if (spare_start) spare_ranges.add_ranges(range.parameters, *spare_start);
   return range;
 }

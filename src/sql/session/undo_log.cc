@@ -169,12 +169,22 @@ struct SlotEntry {
   std::map<std::string, Lsn> lsns;
 };
 
-// As in PostgreSQL, a rollback restores neither sequences nor the random generator.
+// As in PostgreSQL, a rollback restores neither sequences nor the random generator. It only
+// discards the rewind of a deferred setval.
 struct GeneratorEntry {
+  void save_state(SessionParts parts) {
+    private_counter_count =
+        parts.context.sequences.get_replaced_counters().get_private_counter_count();
+  }
+  void roll_back(SessionParts parts) const {
+    parts.context.sequences.get_replaced_counters().roll_back_to(private_counter_count);
+  }
   static void reset_execution(SessionParts parts) {
     parts.context.sequences.rewind_transaction();
     parts.context.evaluation.random.counter = 0;
   }
+
+  std::size_t private_counter_count = 0;
 };
 
 struct StatusEntry {

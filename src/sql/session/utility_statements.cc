@@ -94,6 +94,18 @@ bool calls_routine(const plan::Expression& root) {
   });
 }
 
+void record_target_table(SessionContext& context, const ast::DdlStatement& statement) {
+  const ast::QualifiedName* name = nullptr;
+  if (const auto* body = std::get_if<ast::AlterTable>(&statement.body)) name = &body->table;
+  if (const auto* body = std::get_if<ast::CreateIndex>(&statement.body)) name = &body->table;
+  if (name == nullptr) return;
+  const std::optional<Relation> relation =
+      context.catalog->find_relation(name->schema, name->name, context.get_search_path());
+  const auto* table = relation ? get_relation_as<TableSchema>(*relation) : nullptr;
+  if (table != nullptr && !is_temporary_id(table->id))
+    context.sequences.get_replaced_counters().record_target_table(table->id);
+}
+
 }  // namespace
 
 Result<CommandTag> StatementExecutor::execute_utility(const ast::DdlStatement& statement,
@@ -146,6 +158,7 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::DdlStatement& s
   const std::optional<std::uint64_t> row_count = result.row_count;
   const auto* routine = result.catalog->find_object<RoutineSchema>(result.routine_id);
   transactions_.apply_schema_change(std::move(result));
+  record_target_table(context_, statement);
   if (transactions_.is_interactive())
     TRY(context_.sequences.get_replaced_counters().mark_changed_sequences());
   if (routine != nullptr) TRY(plpgsql::validate_routine(context_, *routine));

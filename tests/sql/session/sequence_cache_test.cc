@@ -435,6 +435,70 @@ TEST_F(OutdatedRangeTest, RolledBackDeferredSetvalStillDiscardsTheRanges) {
   });
 }
 
+TEST_F(OutdatedRangeTest, RollbackDiscardsOnlyTheRewindOfADeferredSetval) {
+  for (const char* end : {"ROLLBACK", "ROLLBACK TO step; COMMIT"}) {
+    for (const char* advance : {"SELECT setval('ids', 1000)", "SELECT setval('ids', 1001, false)",
+                                "SELECT nextval('ids') FROM generate_series(21, 1000)"}) {
+      SCOPED_TRACE(fmt::format("{}; {}", advance, end));
+      loop_.run_on_fiber([&] {
+        session_.run_statements("SELECT setval('ids', 100)");
+        session_.run_statements("BEGIN; LOCK orders; SAVEPOINT step; SELECT setval('ids', 20)");
+        session_.run_statements(advance);
+        session_.run_statements("SELECT setval('ids', 30)");
+        session_.run_statements(end);
+        EXPECT_THAT(peer_.select_rows("SELECT nextval('ids') > 1000"), has_responses("t"));
+      });
+    }
+  }
+}
+
+TEST_F(OutdatedRangeTest, SavepointRestoresTheEarlierPrivateCounter) {
+  loop_.run_on_fiber([&] {
+    session_.run_statements("SELECT setval('ids', 100)");
+    session_.run_statements(
+        "BEGIN; LOCK orders; SELECT setval('ids', 20); SAVEPOINT step;"
+        "ALTER SEQUENCE ids MAXVALUE 9999; SELECT setval('ids', 1); ROLLBACK TO step");
+    session_.run_statements("COMMIT");
+    EXPECT_THAT(generate_values(peer_, 1), has_responses("21"));
+  });
+}
+
+TEST_F(OutdatedRangeTest, PrivateCounterDoesNotReturnTheValueOfARival) {
+  loop_.run_on_fiber([&] {
+    session_.run_statements("SELECT setval('ids', 100)");
+    session_.run_statements("BEGIN; LOCK orders; SELECT setval('ids', 100, false)");
+    EXPECT_THAT(generate_values(peer_, 1), has_responses("101"));
+    EXPECT_THAT(session_.execute_query("SELECT max(nextval('ids')) FROM generate_series(1, 2)"),
+                has_responses("ERROR 40001"));
+    session_.run_statements("ROLLBACK");
+  });
+}
+
+TEST_F(SequenceCacheTest, LaterAssignmentDoesNotHideARepeatedValue) {
+  for (const char* assignment :
+       {"SELECT setval('ids', 5000)", "ALTER SEQUENCE ids RESTART WITH 5000",
+        "DROP SEQUENCE ids; CREATE SEQUENCE ids START 5000"}) {
+    session_.run_statements("BEGIN; ALTER SEQUENCE ids RESTART WITH 1");
+    generate_values(session_, 100);
+    session_.run_statements(assignment);
+    generate_values(peer_, 1);
+    EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("ERROR 40001")) << assignment;
+    loop_.advance(std::chrono::seconds(20));
+  }
+}
+
+TEST_F(SequenceCacheTest, SetvalAfterASkippedChangeLosesToAnInsertOfAFetchedValue) {
+  session_.run_statements(
+      "CREATE TABLE orders (id bigint); INSERT INTO orders VALUES (nextval('ids'))");
+  peer_.run_statements("BEGIN; INSERT INTO orders VALUES (nextval('ids'))");
+  session_.run_statements(
+      "BEGIN ISOLATION LEVEL REPEATABLE READ; ALTER TABLE orders ADD IF NOT EXISTS id bigint;"
+      "SELECT setval('ids', max(id)) FROM orders");
+  peer_.run_statements("COMMIT");
+  EXPECT_THAT(session_.execute_query("COMMIT"), has_responses("ERROR 40001"));
+  EXPECT_THAT(peer_.select_rows("SELECT nextval('ids') > 2"), has_responses("t"));
+}
+
 TEST_F(SequenceCacheTest, DeferredSetvalLosesToAnInsertOfAFetchedValue) {
   session_.run_statements(
       "CREATE TABLE orders (id bigint); INSERT INTO orders VALUES (nextval('ids'))");
