@@ -118,7 +118,7 @@ Result<std::string> format_with_own_offset(StatementContext& context, std::strin
   const Value local_time = TRY(parse_text({TypeId::kTimestamp}, text, context.evaluation));
   const Value instant = TRY(parse_text({TypeId::kTimestampTz}, text, context.evaluation));
   const StoredSqlScope scope(context);
-  const std::string local_text = format_value(TypeId::kTimestamp, local_time, context.evaluation);
+  std::string local_text = format_value(TypeId::kTimestamp, local_time, context.evaluation);
   if (local_text.ends_with("infinity")) return local_text;
   const std::int64_t offset_seconds =
       (local_time.get_integer() - instant.get_integer()) / 1'000'000;
