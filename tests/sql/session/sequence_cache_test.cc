@@ -309,6 +309,33 @@ TEST_F(OutdatedRangeTest, RetryOfAMigrationLosesToAnInsertOnlyAtItsCommit) {
   EXPECT_THAT(generate_values(peer_, 1), has_responses("15"));
 }
 
+TEST_F(OutdatedRangeTest, RetryOfASequenceChangeDoesNotMoveBehindAnInsert) {
+  for (const auto& [change, last_statement] :
+       {std::pair("ALTER SEQUENCE ids RESTART WITH 5", "SELECT 1"),
+        {"ALTER SEQUENCE ids MAXVALUE 9999", "SELECT setval('ids', max(id) - 9) FROM orders"},
+        {"ALTER SEQUENCE ids MAXVALUE 9999", "SELECT setval('ids', 14)"}}) {
+    for (const bool has_cached_values : {true, false}) {
+      SCOPED_TRACE(fmt::format("{}; {}; {}", change, last_statement, has_cached_values));
+      loop_.advance(std::chrono::seconds(20));
+      session_.run_statements("DROP TABLE orders; DROP SEQUENCE ids; CREATE SEQUENCE ids");
+      create_orders();
+      insert_orders(session_, 4);
+      insert_orders(peer_, 14);
+      // The first attempt makes the second a retry.
+      peer_.run_statements("BEGIN; ALTER SEQUENCE ids RESTART WITH 5");
+      insert_orders(session_, has_cached_values ? 1 : 3);
+      ASSERT_THAT(peer_.execute_query("COMMIT"), has_responses("ERROR 40001"));
+      loop_.run_on_fiber([&] {
+        peer_.run_statements(fmt::format("BEGIN ISOLATION LEVEL REPEATABLE READ; {}", change));
+        const std::string id = insert_orders(session_, 1).front();
+        EXPECT_EQ(peer_.execute_query(last_statement).back(), "SELECT 1");
+        EXPECT_THAT(peer_.execute_query("COMMIT"), has_responses("ERROR 40001"));
+        EXPECT_GT(std::stoll(generate_values(peer_, 1).front()), std::stoll(id));
+      });
+    }
+  }
+}
+
 TEST_F(OutdatedRangeTest, ResetAfterAReadOfATableIsAccepted) {
   insert_orders(session_, 1);
   session_.run_statements("SELECT lastval()");
