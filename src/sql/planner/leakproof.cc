@@ -100,20 +100,22 @@ bool is_leakproof(const Expression& condition, const plan::SlotSet& view_slots) 
          });
 }
 
-bool try_cache_routine_calls(Expression& condition, const plan::SlotSet& view_slots,
-                             std::uint32_t& cached_value_count) {
+void extract_routine_calls(Expression& condition, const plan::SlotSet& view_slots, Plan& plan,
+                           plan::ValuesScan& arguments) {
   std::vector<Expression*> operands;
   append_routine_operands(condition, view_slots, operands);
-  const auto is_invariant = [](const Expression* operand) {
-    return get_read_slots(*operand).empty() && !is_volatile(*operand);
-  };
-  if (!std::ranges::all_of(operands, is_invariant)) return false;
   for (Expression* operand : operands) {
     const Type type = operand->type;
-    *operand = plan::make_expression(plan::CachedValue{.index = cached_value_count++}, type,
-                                     std::move(*operand));
+    if (get_read_slots(*operand).empty() && !is_volatile(*operand)) {
+      *operand = plan::make_expression(plan::CachedValue{.index = plan.cached_value_count++}, type,
+                                       std::move(*operand));
+      continue;
+    }
+    arguments.slots.push_back(plan.slot_count++);
+    arguments.rows.resize(1);
+    arguments.rows.front().push_back(std::move(*operand));
+    *operand = plan::make_expression(plan::SlotReference{arguments.slots.back()}, type);
   }
-  return true;
 }
 
 void append_guards(const Expression& condition, const plan::SlotSet& view_slots,

@@ -5,7 +5,7 @@
 
 #include <vector>
 
-#include "sql/plan/expression.h"
+#include "sql/plan/plan.h"
 
 namespace quorate::planner {
 
@@ -16,11 +16,10 @@ namespace quorate::planner {
 [[nodiscard]] bool is_leakproof(const plan::Expression& condition, const plan::SlotSet& view_slots);
 
 // A routine can report each of its calls, so it must not run for the rows of a view. Makes a
-// leakproof condition reuse the values that its guards compute with routines. Returns false, and
-// changes nothing, if such a value depends on a slot and so cannot be cached.
-[[nodiscard]] bool try_cache_routine_calls(plan::Expression& condition,
-                                           const plan::SlotSet& view_slots,
-                                           std::uint32_t& cached_value_count);
+// leakproof condition reuse the values that routines compute: from a cache, or if they depend on a
+// slot, from a new column of the only row of arguments, which must be read before the view.
+void extract_routine_calls(plan::Expression& condition, const plan::SlotSet& view_slots, Plan& plan,
+                           plan::ValuesScan& arguments);
 
 // Appends conditions that are always true, but evaluate each part of a leakproof condition that can
 // fail. Without them, `secret > 'm' AND id = 1 / 0` would fail only if some row has such a secret.

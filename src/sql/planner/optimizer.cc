@@ -231,7 +231,7 @@ class NodeOptimizer {
   }
 
   PlannedNode operator()(plan::Project& project) {
-    if (project.is_security_barrier) return optimize_input(take_leakproof_conjuncts(), order_);
+    if (project.is_security_barrier) return optimize_security_barrier();
     std::vector<Expression> pushed;
     std::erase_if(conjuncts_, [&](const Expression& conjunct) {
       Expression rewritten = conjunct;
@@ -349,21 +349,22 @@ class NodeOptimizer {
  private:
   std::vector<Expression> take_conjuncts() { return std::exchange(conjuncts_, {}); }
 
-  // Leaves their guards in their place.
-  std::vector<Expression> take_leakproof_conjuncts() {
+  // Moves the leakproof conjuncts into the view, and leaves their guards in their place.
+  PlannedNode optimize_security_barrier() {
     const SlotSet view_slots = get_written_slots(node_);
     const bool calls_routine = plan_.calls_stable_routine || plan_.calls_volatile_routine;
-    std::vector<Expression> taken;
-    for (Expression& conjunct : take_conjuncts()) {
-      const bool is_taken = is_leakproof(conjunct, view_slots) &&
-                            (!calls_routine || try_cache_routine_calls(conjunct, view_slots,
-                                                                       plan_.cached_value_count));
-      (is_taken ? taken : conjuncts_).push_back(std::move(conjunct));
-    }
-    for (const Expression& conjunct : taken) {
+    std::vector<Expression> taken = take_elements(
+        conjuncts_, [&](const Expression& conjunct) { return is_leakproof(conjunct, view_slots); });
+    plan::ValuesScan arguments;
+    for (Expression& conjunct : taken) {
+      if (calls_routine) extract_routine_calls(conjunct, view_slots, plan_, arguments);
       append_guards(conjunct, view_slots, conjuncts_);
     }
-    return taken;
+    PlannedNode result = optimize_input(std::move(taken), order_);
+    if (arguments.slots.empty()) return result;
+    result.node = make_node(plan::Join{.is_order_fixed = true, .is_ordered = result.is_ordered},
+                            make_node(std::move(arguments)), std::move(result.node));
+    return result;
   }
 
   // Takes the conjuncts that read nothing from the node other than key_slots.

@@ -118,6 +118,9 @@ TEST_F(ViewSecurityTest, CallsOfARoutineDoNotDependOnOmittedRows) {
       "CREATE OR REPLACE VIEW own AS SELECT id, body FROM note WHERE owner = user");
   EXPECT_THAT(explain_query("SELECT FROM own WHERE id = count_call(0)"),
               HasSubstr("note_pkey: id ="));
+  EXPECT_THAT(
+      explain_query("SELECT (SELECT body FROM own WHERE id = count_call(token)) FROM share"),
+      HasSubstr("note_pkey: id ="));
 }
 
 TEST_F(ViewSecurityTest, LeakproofConditionsStillUseIndexes) {
