@@ -60,6 +60,9 @@ struct StatementFrame {
   bool forbids_schema_changes = false;
   // Set while a cursor computes rows that have not been fetched, and so may have no side effect.
   bool is_reading_ahead = false;
+  // With is_reading_ahead: volatile routines run, until one attempts a side effect. No handler
+  // catches the resulting kFeatureNotSupported.
+  bool probes_routines = false;
   // Set while a plan runs. Its replay then also repeats the nested statements.
   bool is_running_plan = false;
 };

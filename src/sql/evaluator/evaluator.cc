@@ -192,7 +192,8 @@ struct ValueEvaluator {
     Arguments arguments;
     TRY(evaluate_row(frame, expression.operands, arguments));
     if (call.function->is_strict && has_null(arguments)) return Value();
-    if (call.function->is_volatile && frame.context->statement->is_reading_ahead) [[unlikely]] {
+    if (call.function->is_volatile && frame.context->statement->is_reading_ahead &&
+        !(call.function->routine && frame.context->statement->probes_routines)) [[unlikely]] {
       return make_error(ErrorCode::kFeatureNotSupported,
                         "fetching a row that calls {} is not supported after a write or savepoint "
                         "has buffered its cursor",

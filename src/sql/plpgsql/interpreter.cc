@@ -470,6 +470,8 @@ class Interpreter {
     MemoryAccount memory = variables_.create_memory_account();
     ErrorFields report = TRY(build_report(raise, sql_, memory));
     if (raise.level == Raise::Level::kException) return Failure(Error(std::move(report)));
+    if (context_.statement->probes_routines)
+      return make_error(ErrorCode::kFeatureNotSupported, "a notice must not precede its fetch");
     // The client has received the notices of the first execution.
     if (context_.transaction_state.execution.kind == ExecutionKind::kReplay) return nullptr;
     TRY(context_.sink.flush_if_full());

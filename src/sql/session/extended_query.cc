@@ -278,6 +278,9 @@ class ExtendedQuery final : public Batch {
         TRY(locate_failure(session_.executor.try_defer_portal(*portal).map([](bool) {}),
                            *statement.get_source()));
       }
+      portal->starts_before_fetch = request.row_limit != 0 && !portal->snapshot &&
+                                    context_.settings.get_values().waits_on_conflict &&
+                                    is_unmodifying_query(*portal->statement);
       TRY(locate_failure(start_portal(*portal), *statement.get_source()));
       // The Sync of this batch has arrived in copy-in mode, which ignores it.
       if (is_copy_from(statement)) keep_transaction_open();

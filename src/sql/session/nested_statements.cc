@@ -76,6 +76,7 @@ auto NestedStatementExecutor::push_frame(StatementFrame& frame) {
   frame.has_open_scans = caller.has_open_scans;
   frame.forbids_schema_changes = caller.forbids_schema_changes;
   frame.is_reading_ahead = caller.is_reading_ahead;
+  frame.probes_routines = caller.probes_routines;
   frame.is_running_plan = caller.is_running_plan;
   context_.statement = &frame;
   context_.foreign_key_events.swap_events(frame.suspended_events);
@@ -281,7 +282,8 @@ Result<void> NestedStatementExecutor::start_portal(const std::shared_ptr<CachedP
   TRY(context_.check_writable("a statement that writes"));
   // A sequence needs only the current snapshot that a writing caller has.
   if (plan && plan->kind == StatementKind::kWrite && !plan->plan->is_modifying &&
-      context_.transaction_state.execution.has_writing_statement) {
+      context_.transaction_state.execution.has_writing_statement &&
+      !context_.statement->probes_routines) {
     return start_inline_query(plan, portal);
   }
   return make_error(ErrorCode::kFeatureNotSupported,
@@ -307,7 +309,10 @@ Result<std::optional<Error>> NestedStatementExecutor::run_subtransaction(
     const Settings::Snapshot settings = context_.settings.get_snapshot();
     Result<void> result = body();
     if (result) return std::nullopt;
-    if (!is_catchable(result.error()->code)) return Failure(std::move(result.error()));
+    const ErrorCode code = result.error()->code;
+    if (!is_catchable(code) ||
+        (context_.statement->probes_routines && code == ErrorCode::kFeatureNotSupported))
+      return Failure(std::move(result.error()));
     context_.settings.roll_back_to(settings);
     return std::optional(std::move(result.error()));
   }

@@ -48,7 +48,7 @@ struct Portal {
   absl::InlinedVector<ValueFormat, 16> result_formats;
   // Bound by the extended protocol, whose implicit transaction lasts until the next Sync.
   bool commits_at_sync = false;
-  // Started by a Bind or DECLARE, which must have no side effect.
+  // Its start must have no side effect, because the client may not fetch all rows.
   bool starts_before_fetch = false;
   // Outlives its transaction, if that commits.
   bool is_holdable = false;
@@ -66,7 +66,7 @@ struct Portal {
   // Null if the statement returns no rows.
   std::shared_ptr<const std::vector<ResultColumn>> columns;
   RowStream rows;
-  // Set while rows is pending, if the query has to wait for table rows once it starts.
+  // Set if each fetch computes its own rows, and has to wait for table rows.
   std::shared_ptr<CachedPlan> waiting_plan;
   // See Transaction::confirm_statement.
   bool confirms_empty_result = false;

@@ -128,7 +128,7 @@ Result<std::optional<std::span<const Value>>> RowStream::read_row() {
   }
   has_started_ = true;
   std::optional<std::span<const Value>> row;
-  if (!execution_) {
+  if (!execution_ || has_buffered_row()) {
     row = TRY(read_buffered_row());
   } else if (const ExecutionLease& execution = *execution_; TRY(advance_execution(execution))) {
     row = execution->get_row();
@@ -193,7 +193,26 @@ Result<void> RowStream::buffer_remaining_rows() {
   return fill_buffer();
 }
 
-Result<void> RowStream::fill_buffer() {
+Result<bool> RowStream::try_buffer_without_side_effects() {
+  context_->statement->probes_routines = true;
+  Result<void> result = buffer_remaining_rows();
+  context_->statement->probes_routines = false;
+  TRY(std::move(result));
+  if (!buffered_error_ || (*buffered_error_)->code != ErrorCode::kFeatureNotSupported) return true;
+  close();
+  return false;
+}
+
+bool RowStream::has_buffered_row() const {
+  return buffer_ && next_row_index_ < buffer_->rows.get_row_count();
+}
+
+Result<void> RowStream::fill_buffer(std::uint64_t row_limit) {
+  if (!has_buffered_row()) {
+    buffer_.reset();
+    buffered_locks_.clear();
+    next_row_index_ = 0;
+  }
   const ExecutionLease& execution = *execution_;
   const std::size_t final_lock_count = count_final_locks(execution.get_plan());
   const std::vector<const TableSchema*> tables = list_scanned_tables(execution.get_plan());
@@ -201,8 +220,8 @@ Result<void> RowStream::fill_buffer() {
   std::vector<LockedRow>* const outer_rows =
       std::exchange(context_->statement->locked_rows, &locked_rows);
   const absl::Cleanup stop_collecting = [&] { context_->statement->locked_rows = outer_rows; };
-  Result<bool> has_row;
-  while ((has_row = advance_execution(execution)) == true) {
+  Result<bool> has_row = true;
+  for (; row_limit > 0 && (has_row = advance_execution(execution)) == true; --row_limit) {
     TRY(add_row(*context_, execution->get_row()));
     for (std::size_t index = 0; index < locked_rows.size(); ++index) {
       LockedRow& row = locked_rows[index];
@@ -221,7 +240,7 @@ Result<void> RowStream::fill_buffer() {
     if (!is_query_error(has_row.error()->code)) return Failure(std::move(has_row.error()));
     buffered_error_ = std::move(has_row.error());
   }
-  execution_.reset();
+  if (row_limit > 0) execution_.reset();
   // A routine of the query can have changed a row that it has already returned.
   for (BufferedLock& lock : buffered_locks_) {
     TRY(lock.version.record_version(*context_));
@@ -229,17 +248,18 @@ Result<void> RowStream::fill_buffer() {
   return {};
 }
 
-Result<void> RowStream::compute_remaining_rows() {
+Result<void> RowStream::compute_rows(std::uint64_t row_limit) {
   TRY(check_settings());
-  if (execution_) TRY(fill_buffer());
+  if (execution_) TRY(fill_buffer(row_limit));
   if (buffered_error_) return Failure(*buffered_error_);
+  if (execution_) return {};
   setting_dependencies_.reset();
   required_role_id_.reset();
   return {};
 }
 
 Result<void> RowStream::hold_remaining_rows() {
-  TRY(compute_remaining_rows());
+  TRY(compute_rows(kNoRowLimit));
   buffered_locks_.clear();
   return {};
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <memory>
 #include <optional>
 #include <span>
@@ -15,6 +16,8 @@ namespace quorate {
 
 // The limit on the rows that one portal or cursor holds, in memory or in a temporary file.
 inline constexpr std::size_t kMaxBufferedRowBytes = std::size_t{512} << 20U;
+
+inline constexpr std::uint64_t kNoRowLimit = std::numeric_limits<std::uint64_t>::max();
 
 // PostgreSQL computes all rows of any other statement at its start.
 [[nodiscard]] bool is_computed_by_fetch(const Plan& plan);
@@ -43,7 +46,7 @@ class RowStream {
   [[nodiscard]] bool is_pending() const { return pending_parameters_.has_value(); }
 
   // Fails with kFeatureNotSupported if the remaining rows are invalid with the current role or
-  // settings. read_row and compute_remaining_rows call this.
+  // settings. read_row and compute_rows call this.
   Result<void> check_settings();
 
   // Appends a row to a stream that is not running a query.
@@ -60,10 +63,15 @@ class RowStream {
   // not computed, and fails with kFeatureNotSupported.
   Result<void> buffer_remaining_rows();
 
-  // Like buffer_remaining_rows, but includes the rows with side effects, and fails at once.
-  Result<void> compute_remaining_rows();
+  // Like buffer_remaining_rows, but also calls the volatile routines that turn out to have no side
+  // effect. Returns false if a row needs one, and then closes the stream.
+  Result<bool> try_buffer_without_side_effects();
 
-  // Like compute_remaining_rows, at the commit, for rows that stay readable after it.
+  // Like buffer_remaining_rows for the next row_limit rows, but includes the rows with side
+  // effects, and fails at once.
+  Result<void> compute_rows(std::uint64_t row_limit);
+
+  // Computes all remaining rows at the commit, so that they stay readable after it.
   Result<void> hold_remaining_rows();
 
   // Returns whether the stream depends on the transaction. For a statement that is nested in the
@@ -104,7 +112,8 @@ class RowStream {
                    std::shared_ptr<ResultDigest> digest);
   Result<void> start_execution(std::span<const Value> parameters);
   void check_replay_order();
-  Result<void> fill_buffer();
+  [[nodiscard]] bool has_buffered_row() const;
+  Result<void> fill_buffer(std::uint64_t row_limit = kNoRowLimit);
   Result<void> check_for_interrupt();
   // Requires buffer_.
   Result<void> count_buffered_bytes(std::size_t byte_count);

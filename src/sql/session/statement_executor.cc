@@ -116,6 +116,19 @@ Result<void> StatementExecutor::plan_portal(Portal& portal) {
 }
 
 Result<bool> StatementExecutor::try_defer_portal(Portal& portal, bool may_change_columns) {
+  // A cursor that calls a volatile routine counts as a write, after which the transaction validates
+  // its reads. Its scans are not among those if they have the snapshot of an earlier statement.
+  PortalSnapshot early_snapshot;
+  if (const Plan& latest = *portal.statement->get_latest_plan();
+      latest.calls_volatile_routine && !latest.is_writing && latest.uses_snapshot() &&
+      !portal.statement->get_parsed().is_query()) {
+    TRY(transactions_.acquire_snapshot());
+    if (transactions_.renews_snapshot()) {
+      TRY(transactions_.begin_statement(StatementKind::kRead));
+      early_snapshot.transaction = context_.transaction->copy_snapshot();
+      early_snapshot.catalog = context_.get_catalog();
+    }
+  }
   portal.plan = TRY(transactions_.begin_query(*portal.statement, may_change_columns));
   portal.columns = get_result_columns(portal.plan->plan);
   const Plan& plan = *portal.plan->plan;
@@ -139,6 +152,8 @@ Result<bool> StatementExecutor::try_defer_portal(Portal& portal, bool may_change
   if (transactions_.renews_snapshot() ||
       (!execution.has_read_tables && !execution.has_writing_statement)) {
     snapshot.transaction = context_.transaction->copy_snapshot();
+  } else if (early_snapshot.catalog == context_.get_catalog() && !plan.is_writing) {
+    snapshot.transaction = std::move(early_snapshot.transaction);
   } else if (!tables.empty() || plan.calls_stable_routine) {
     const std::optional<std::size_t> write_count = context_.transaction->get_write_count();
     if (!write_count && transactions_.is_interactive() &&
@@ -165,15 +180,12 @@ bool StatementExecutor::has_changed_table(const TableSchema* table) const {
          committed_catalog.find_object<TableSchema>(table->id) == nullptr;
 }
 
-Result<void> StatementExecutor::read_portal(Portal& portal,
+Result<void> StatementExecutor::read_portal(Portal& portal, std::uint64_t row_limit,
                                             absl::FunctionRef<Result<void>()> read) {
   const auto start_and_read = [&]() -> Result<void> {
     if (portal.snapshot) TRY(check_fetching_role(context_, portal.snapshot->required_role_id));
-    if (portal.waiting_plan && portal.rows.is_pending()) [[unlikely]] {
-      TRY(portal.rows.check_settings());
-      portal.rows.close();
-      TRY(run_waiting_query(std::exchange(portal.waiting_plan, nullptr), portal.parameters,
-                            portal));
+    if (portal.waiting_plan && portal.rows.is_running() && row_limit > 0) [[unlikely]] {
+      TRY(compute_waiting_rows(portal, row_limit));
     }
     return read();
   };
@@ -189,7 +201,7 @@ Result<void> StatementExecutor::hold_cursors() {
   if (transactions_.get_status() == TransactionStatus::kFailed) return {};
   const auto hold_cursor = [&](Portal& cursor) -> Result<void> {
     if (!cursor.tag) cursor.tag = TRY(start_deferred_query(cursor));
-    TRY(read_portal(cursor, [&] { return cursor.rows.hold_remaining_rows(); }));
+    TRY(read_portal(cursor, kNoRowLimit, [&] { return cursor.rows.hold_remaining_rows(); }));
     cursor.snapshot.reset();
     return {};
   };
@@ -228,7 +240,7 @@ Result<void> StatementExecutor::read_at_snapshot(Portal& portal, const PortalSna
 
 Result<CommandTag> StatementExecutor::start_deferred_query(Portal& portal) {
   CommandTag tag;
-  TRY(read_portal(portal, [&]() -> Result<void> {
+  TRY(read_portal(portal, /*row_limit=*/0, [&]() -> Result<void> {
     // In a replay, the query would see the later writes.
     if (portal.snapshot && portal.snapshot->write_count &&
         portal.snapshot->write_count != context_.transaction->get_write_count()) {
@@ -274,7 +286,8 @@ Result<void> StatementExecutor::start_portal(Portal& portal, bool is_standalone)
 
 Result<std::uint64_t> StatementExecutor::send_rows(Portal& portal, std::uint64_t row_limit) {
   std::uint64_t row_count = 0;
-  Result<void> result = read_portal(portal, [&]() -> Result<void> {
+  if (row_limit == 0) row_limit = kNoRowLimit;
+  Result<void> result = read_portal(portal, row_limit, [&]() -> Result<void> {
     while (const std::optional<std::span<const Value>> row = TRY(portal.rows.read_row())) {
       if (row_count == 0) context_.runner->fix_snapshot();
       TRY(context_.sink.add_row(*row, *portal.columns, portal.result_formats));
@@ -322,16 +335,19 @@ Result<CommandTag> StatementExecutor::start_query(
   }
   portal.columns = get_result_columns(cached_plan->plan);
   ReplayLog& replay_log = context_.transaction_state.replay_log;
-  const bool may_wait = transactions_.may_use_rows(*cached_plan);
+  const bool reads_copy = portal.snapshot && portal.snapshot->transaction;
+  const bool may_wait = !reads_copy && transactions_.may_use_rows(*cached_plan);
   std::shared_ptr<ResultDigest> digest =
       may_wait || context_.statement->is_running_plan
           ? nullptr
           : replay_log.record_query(context_, statement, plan, parameters);
   if (portal.starts_before_fetch && calls_volatile_system_function(plan)) [[unlikely]] {
-    portal.rows.open_lazily(context_, cached_plan, parameters, std::move(digest));
-    if (may_wait) portal.waiting_plan = cached_plan;
+    if (!may_wait || !TRY(try_run_waiting_query(cached_plan, parameters, portal))) {
+      portal.rows.open_lazily(context_, cached_plan, parameters, std::move(digest));
+      if (may_wait) portal.waiting_plan = cached_plan;
+    }
   } else if (may_wait) [[unlikely]] {
-    TRY(run_waiting_query(cached_plan, parameters, portal));
+    TRY(run_waiting_query(cached_plan, parameters, portal, kNoRowLimit));
   } else {
     TRY(portal.rows.open(context_, cached_plan, parameters, std::move(digest)));
   }
@@ -350,15 +366,43 @@ Result<CommandTag> StatementExecutor::start_query(
 }
 
 Result<void> StatementExecutor::run_waiting_query(const std::shared_ptr<CachedPlan>& plan,
-                                                  std::span<const Value> parameters,
-                                                  Portal& portal) {
+                                                  std::span<const Value> parameters, Portal& portal,
+                                                  std::uint64_t row_limit) {
   return transactions_.run_waiting_statement(plan.get(), [&]() -> Result<void> {
     if (std::vector<LockedRow>* rows = context_.statement->locked_rows) rows->clear();
     Result<void> result = portal.rows.open(context_, plan, parameters, /*digest=*/nullptr);
-    if (result) result = portal.rows.compute_remaining_rows();
+    if (result) result = portal.rows.compute_rows(row_limit);
     if (!result) portal.rows.close();
     return result;
   });
+}
+
+Result<bool> StatementExecutor::try_run_waiting_query(const std::shared_ptr<CachedPlan>& plan,
+                                                      std::span<const Value> parameters,
+                                                      Portal& portal) {
+  bool is_complete = false;
+  TRY(transactions_.run_waiting_statement(plan.get(), [&]() -> Result<void> {
+    portal.rows.open_lazily(context_, plan, parameters, /*digest=*/nullptr);
+    Result<bool> result = portal.rows.try_buffer_without_side_effects();
+    if (!result) portal.rows.close();
+    is_complete = TRY(std::move(result));
+    return {};
+  }));
+  return is_complete;
+}
+
+// Only the first fetch can be repeated after a wait.
+Result<void> StatementExecutor::compute_waiting_rows(Portal& portal, std::uint64_t row_limit) {
+  TRY(portal.rows.check_settings());
+  const bool is_first_fetch = portal.rows.is_pending();
+  if (is_first_fetch) portal.rows.close();
+  Result<void> result =
+      is_first_fetch ? run_waiting_query(portal.waiting_plan, portal.parameters, portal, row_limit)
+                     : transactions_.run_unrepeatable_statement(
+                           [&] { return portal.rows.compute_rows(row_limit); });
+  // The rows are unconfirmed, and the portal can survive the ROLLBACK TO that follows.
+  if (!result) portal.rows.close_with_error(result.error());
+  return result;
 }
 
 Result<CommandTag> StatementExecutor::execute_copy(const ast::CopyStatement& statement,

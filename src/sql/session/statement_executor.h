@@ -56,14 +56,23 @@ class StatementExecutor {
  private:
   Result<CommandTag> start_query(const std::shared_ptr<PreparedStatement>& statement,
                                  std::span<const Value> parameters, Portal& portal);
-  // Computes all rows of a plan for which TransactionController::may_use_rows holds.
+  // Computes the first row_limit rows of a plan for which TransactionController::may_use_rows
+  // holds.
   Result<void> run_waiting_query(const std::shared_ptr<CachedPlan>& plan,
-                                 std::span<const Value> parameters, Portal& portal);
+                                 std::span<const Value> parameters, Portal& portal,
+                                 std::uint64_t row_limit);
+  // Like run_waiting_query for all rows, but returns false instead of causing a side effect.
+  Result<bool> try_run_waiting_query(const std::shared_ptr<CachedPlan>& plan,
+                                     std::span<const Value> parameters, Portal& portal);
+  // Requires portal.waiting_plan and a running query.
+  Result<void> compute_waiting_rows(Portal& portal, std::uint64_t row_limit);
   Result<CommandTag> start_deferred_query(Portal& portal);
   // Returns whether the transaction has created, altered or written table.
   [[nodiscard]] bool has_changed_table(const TableSchema* table) const;
-  // Calls read, with the state of portal.snapshot in the context if there is one.
-  Result<void> read_portal(Portal& portal, absl::FunctionRef<Result<void>()> read);
+  // Calls read, with the state of portal.snapshot in the context if there is one. read must
+  // read row_limit rows, or all that remain.
+  Result<void> read_portal(Portal& portal, std::uint64_t row_limit,
+                           absl::FunctionRef<Result<void>()> read);
   Result<void> read_at_snapshot(Portal& portal, const PortalSnapshot& snapshot,
                                 absl::FunctionRef<Result<void>()> read);
   Result<CommandTag> execute_copy(const ast::CopyStatement& statement, const Portal& portal);

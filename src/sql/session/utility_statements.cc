@@ -413,7 +413,7 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::Fetch& statemen
   const std::uint64_t limit =
       statement.row_count.value_or(std::numeric_limits<std::uint64_t>::max());
   std::uint64_t row_count = 0;
-  TRY(read_portal(*cursor, [&]() -> Result<void> {
+  TRY(read_portal(*cursor, limit, [&]() -> Result<void> {
     for (; row_count < limit; ++row_count) {
       const std::optional<std::span<const Value>> row = TRY(cursor->rows.read_row());
       if (!row) break;
