@@ -10,6 +10,7 @@
 #include "sql/catalog/extensions.h"
 #include "sql/catalog/object_names.h"
 #include "sql/parser/parser.h"
+#include "sql/plan/code_privileges.h"
 #include "types/overload.h"
 
 namespace quorate::binder {
@@ -220,6 +221,27 @@ Result<Expression> bind_default(StatementState& state, const RoutineParameter& p
   return value;
 }
 
+// Makes the default of a role's routine check the role first. The call itself does so only after
+// its arguments, and a plan can run under several roles.
+Expression guard_default(const Catalog& catalog, const RoutineSchema& routine, Expression value) {
+  if (value.get_if<plan::Constant>() != nullptr || !find_owner_id(catalog, routine.id))
+    return value;
+  const auto guard = std::make_shared<const SystemFunction>(SystemFunction{
+      .name = "check_owner",
+      .result_type = plan::kBooleanType,
+      .evaluate = [id = routine.id, name = routine.name, changes_role = may_change_role(value)](
+                      StatementContext& context, std::span<const Value>) -> Result<Value> {
+        TRY(check_code_owner(context, id, "routine", name));
+        if (changes_role) TRY(check_role_change(context, id, "a default of routine", name));
+        return Value::from_bool(true);
+      }});
+  const Type type = value.type;
+  return plan::make_expression(
+      plan::Construct::kCase, type,
+      plan::make_expression(plan::SystemCall{guard.get(), guard}, plan::kBooleanType),
+      std::move(value), plan::make_expression(plan::Constant{}, type));
+}
+
 // Takes the value of one parameter from arguments, or else from its default.
 Result<Expression> take_argument(StatementState& state, const Candidate& candidate,
                                  std::size_t parameter_index, Type type,
@@ -236,7 +258,9 @@ Result<Expression> take_argument(StatementState& state, const Candidate& candida
   if (!parameter.is_input()) return plan::make_expression(plan::Constant{}, type);
   if (is_collected) return make_array(value_type, std::move(values));
   if (!values.empty()) return std::move(values.front());
-  return coerce_assignment(state, TRY(bind_default(state, parameter)), type, "the parameter");
+  return guard_default(
+      *state.context.catalog, *candidate.routine,
+      TRY(coerce_assignment(state, TRY(bind_default(state, parameter)), type, "the parameter")));
 }
 
 void record_call_outputs(const Candidate& candidate, std::span<const Expression> arguments,

@@ -19,10 +19,16 @@ std::string get_role_name(const SessionContext& context, ObjectId role_id) {
 
 RoleScope::RoleScope(SessionContext& context, ObjectId role_id)
     : context_(context),
-      old_role_id_(std::exchange(context.role_id, role_id)),
-      old_user_name_(std::exchange(context.user_name, get_role_name(context, role_id))),
+      old_role_id_(context.role_id),
+      old_user_name_(context.user_name),
       had_fixed_role_(std::exchange(context.has_fixed_role, true)) {
-  context.settings.set_superuser(is_superuser(*context.catalog, role_id));
+  switch_role(role_id);
+}
+
+void RoleScope::switch_role(ObjectId role_id) {
+  context_.role_id = role_id;
+  context_.user_name = get_role_name(context_, role_id);
+  context_.settings.set_superuser(is_superuser(*context_.catalog, role_id));
 }
 
 RoleScope::~RoleScope() {

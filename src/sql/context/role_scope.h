@@ -15,6 +15,9 @@ class RoleScope {
   RoleScope& operator=(const RoleScope&) = delete;
   ~RoleScope();
 
+  // Replaces role_id. The destructor still restores the original role.
+  void switch_role(ObjectId role_id);
+
  private:
   SessionContext& context_;
   ObjectId old_role_id_;

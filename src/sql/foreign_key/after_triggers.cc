@@ -34,14 +34,27 @@ Result<void> queue_statement_triggers(SessionContext& context) {
   return {};
 }
 
+// A SECURITY DEFINER routine continues after the call, and relies on its settings.
+Result<void> fire_as_role(SessionContext& context, const TriggerCall& call, ObjectId role_id) {
+  const RoleScope role(context, role_id);
+  const Settings::Snapshot settings = context.settings.get_snapshot();
+  TRY(context.call_trigger(call));
+  if (context.definer_depth == 0 || context.settings.get_values().texts == settings.current->texts)
+    return {};
+  return make_error(ErrorCode::kInsufficientPrivilege,
+                    R"(permission denied: deferred trigger "{}" of role "{}" has changed a )"
+                    "setting inside a SECURITY DEFINER routine",
+                    call.trigger->name, context.user_name);
+}
+
 Result<void> fire_triggers(SessionContext& context, TriggerQueue& queue, bool may_defer) {
   // A trigger can replace the catalog.
   const std::shared_ptr<const Catalog> catalog = context.get_catalog();
   const bool is_new = &queue != context.transaction_state.execution.deferred_triggers.get();
   return queue.take_calls(*catalog, [&](const TriggerCall& call) -> Result<void> {
     if (!may_defer || !context.transaction_state.constraint_modes.is_deferred(*call.trigger)) {
-      std::optional<RoleScope> role;
-      if (call.role_id && call.role_id != context.role_id) role.emplace(context, *call.role_id);
+      if (call.role_id && call.role_id != context.role_id)
+        return fire_as_role(context, call, *call.role_id);
       TRY(context.call_trigger(call));
       return {};
     }

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "runtime/background.h"
+
 namespace quorate {
 namespace {
 
@@ -222,6 +224,13 @@ bool is_name_character(char character) {
 
 Result<PreprocessedText> preprocess_text(std::string_view text) {
   return Preprocessor(text).process_text();
+}
+
+Result<std::size_t> count_tokens(std::string_view text) {
+  Result<PreprocessedText> result;
+  call_in_background_if(text.size() > kMaxForegroundTextBytes,
+                        [&] { result = preprocess_text(text); });
+  return TRY(std::move(result)).token_count;
 }
 
 }  // namespace quorate

@@ -36,4 +36,7 @@ struct PreprocessedText {
 // Fails with kStatementTooComplex beyond a limit. Most syntax errors are left to the library.
 Result<PreprocessedText> preprocess_text(std::string_view text);
 
+// Returns PreprocessedText::token_count. A long text is read on another thread.
+Result<std::size_t> count_tokens(std::string_view text);
+
 }  // namespace quorate

@@ -1,13 +1,17 @@
 #include "sql/plpgsql/routine_calls.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/match.h>
+
 #include <algorithm>
+#include <iterator>
 
 #include "sql/context/role_scope.h"
+#include "sql/plan/code_privileges.h"
 #include "sql/plan/privileges.h"
 #include "sql/plpgsql/interpreter.h"
 #include "sql/plpgsql/routine_cache.h"
 #include "sql/system/table_builder.h"
-#include "sql/table/code_owner.h"
 #include "types/record.h"
 #include "types/wire_format.h"
 
@@ -23,8 +27,9 @@ class RoutineScope {
       // The superuser owns every such routine.
       role_.emplace(context, kSuperuserId);
       ++context.definer_depth;
-    } else if (context.role_id != context.session_role_id &&
-               find_owner_id(*context.catalog, routine.id)) {
+    } else if (context.has_fixed_role || (context.role_id != context.session_role_id &&
+                                          find_owner_id(*context.catalog, routine.id))) {
+      // Also restores a fixed role, which the end of a SET role clause replaces.
       role_.emplace(context, context.role_id);
     }
   }
@@ -41,10 +46,19 @@ class RoutineScope {
     Settings& settings = context_.settings;
     old_settings_ = settings.get_snapshot();
     if (context_.client_settings == nullptr) context_.client_settings = &old_settings_;
+    // The clause of a superuser's routine is not the code of the calling role.
+    const bool may_set_role =
+        context_.definer_depth == 0 && !find_owner_id(*context_.catalog, routine_.id);
+    const absl::Cleanup restore_restriction =
+        [this, had_fixed_role = std::exchange(context_.has_fixed_role,
+                                              context_.has_fixed_role && !may_set_role)] {
+          context_.has_fixed_role = had_fixed_role;
+        };
     for (const auto& [name, value] : routine_.settings) {
-      std::string old_value = settings.get_setting(name).value_or(SettingValue()).value;
-      TRY(settings.set_value(name, value, /*is_local=*/true, /*has_snapshot=*/true));
-      old_values_.push_back({name, std::move(old_value)});
+      TRY(settings.set_clause_value(name, value));
+      // A fixed role can differ from the setting, which the clause then need not have changed.
+      if (role_ && absl::EqualsIgnoreCase(name, "role"))
+        role_->switch_role(settings.get_values().role_id.value_or(context_.session_role_id));
     }
     applied_settings_ = settings.get_snapshot();
     return {};
@@ -58,26 +72,9 @@ class RoutineScope {
       settings.roll_back_to(old_settings_);
       return;
     }
-    for (const auto& [name, value] : old_values_) {
-      static_cast<void>(settings.set_value(name, find_session_value(name).value_or(value),
-                                           /*is_local=*/true, /*has_snapshot=*/false));
-    }
-  }
-
-  // Returns the value that the body has given name without LOCAL, which overrides the SET clause.
-  [[nodiscard]] std::optional<std::string> find_session_value(std::string_view name) const {
-    const Settings::Snapshot& state = context_.settings.get_snapshot();
-    if (state.persistent == applied_settings_.persistent) return std::nullopt;
-    const std::string key = context_.settings.get_setting(name).value_or(SettingValue()).name;
-    const auto find_text = [&](const SettingValues& values) {
-      const auto entry = values.texts.find(key);
-      return entry == values.texts.end() ? std::nullopt : std::optional(entry->second);
-    };
-    std::optional<std::string> text = find_text(*state.persistent);
-    const bool is_assigned =
-        text != find_text(*applied_settings_.persistent) ||
-        (text == find_text(*state.current) && text != find_text(*applied_settings_.current));
-    return is_assigned ? text : std::nullopt;
+    std::vector<std::string_view> names;
+    std::ranges::transform(routine_.settings, std::back_inserter(names), &RoutineSetting::name);
+    settings.restore_clause_values(names, *old_settings_.current);
   }
 
   SessionContext& context_;
@@ -85,7 +82,6 @@ class RoutineScope {
   std::optional<RoleScope> role_;
   Settings::Snapshot old_settings_;
   Settings::Snapshot applied_settings_;
-  std::vector<RoutineSetting> old_values_;
 };
 
 // Declares the parameters. Those beyond arguments are NULL.
@@ -198,6 +194,7 @@ Result<void> plan_sql_body(SessionContext& context, const RoutineSchema& routine
   TRY(define_parameters(routine, call, {}, compiled.program, variables));
   SqlRunner sql(context, compiled, variables);
   for (const Statement& statement : std::get<Block>(compiled.program.body.body).body) {
+    TRY(context.nested->check_for_interrupt());
     if (const auto* command = std::get_if<Command>(&statement.body)) {
       TRY(sql.plan_sql(command->query.sql));
     } else {

@@ -249,13 +249,14 @@ Result<NestedResult> SqlRunner::execute_dynamic_query(const Query& query, RowCon
   std::optional<std::string> text = TRY(evaluate_text(query.sql));
   if (!text)
     return make_error(ErrorCode::kNullValueNotAllowed, "the query text of EXECUTE is NULL");
-  // The syntax tree and the plan stay while the statement runs others. Most of a long text is
-  // usually in literals, which do not expand.
-  constexpr std::size_t kTreeBytesPerCharacter = 64;
-  constexpr std::size_t kMaxExpandedLength = std::size_t{1} << 20U;
+  // The syntax tree and the plan stay while the statement runs others. One statement of any length
+  // may run, as for a client, but it leaves less than half of the limit to the others.
+  constexpr std::size_t kTreeBytesPerToken = 256;
   MemoryAccount memory = variables_.create_memory_account();
-  TRY(memory.add_bytes(text->size() +
-                       (std::min(text->size(), kMaxExpandedLength) * kTreeBytesPerCharacter)));
+  const std::size_t tree_bytes = TRY(count_tokens(*text)) * kTreeBytesPerToken;
+  // The syntax tree and the plan each have a copy of a literal.
+  TRY(memory.add_bytes(
+      text->size() + std::min(tree_bytes + (2 * text->size()), memory.get_limits().max_bytes / 2)));
   NamedParameters names{.argument_count = static_cast<int>(query.arguments.size())};
   std::vector<Type> types;
   std::vector<Value> parameters;

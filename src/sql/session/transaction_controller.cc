@@ -8,7 +8,6 @@
 
 #include "base/check.h"
 #include "runtime/fiber.h"
-#include "sql/catalog/current_privileges.h"
 #include "sql/catalog/relation_uses.h"
 #include "sql/catalog/system_trees.h"
 #include "sql/context/notification_listener.h"
@@ -18,6 +17,7 @@
 #include "sql/ddl/temporary_definitions.h"
 #include "sql/foreign_key/after_triggers.h"
 #include "sql/foreign_key/referential_actions.h"
+#include "sql/plan/current_privileges.h"
 #include "sql/plan_cache/plan_properties.h"
 #include "sql/replication/slot_session.h"
 #include "sql/session/lock_tables.h"

@@ -238,6 +238,12 @@ Result<std::string> store_commit_level(std::string_view text, SettingValues& val
 }
 
 Result<std::string> store_search_path(std::string_view text, SettingValues& values) {
+  // Each statement resolves all names without yielding.
+  constexpr std::size_t kMaxSearchPathBytes = std::size_t{256} << 10U;
+  if (text.size() > kMaxSearchPathBytes) {
+    return make_error(ErrorCode::kProgramLimitExceeded, "the limit is {} bytes",
+                      kMaxSearchPathBytes);
+  }
   Result<std::vector<std::string>> names = split_identifiers(text, ',');
   if (!names) return make_value_error("expected a list of schema names");
   values.search_path = std::move(*names);

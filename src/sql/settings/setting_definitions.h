@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -21,6 +22,8 @@ enum class IsolationLevel : std::uint8_t { kReadCommitted, kRepeatableRead, kSer
 struct SettingValues {
   // By canonical name.
   std::map<std::string, std::string, std::less<>> texts;
+  // The settings that have the SET clause of a running routine, and no later SET without LOCAL.
+  std::set<std::string> clause_names;
 
   // The names need not exist.
   std::vector<std::string> search_path;

@@ -24,6 +24,7 @@ bool is_custom_name(std::string_view lower_case_name) {
 }
 
 constexpr std::size_t kMaxRoutineReadNameCount = 64;
+constexpr std::size_t kMaxCopiedBytes = std::size_t{512} << 20U;
 
 constexpr std::string_view kIsolationName = "default_transaction_isolation";
 constexpr std::string_view kConsistencyName = "quorate.read_consistency";
@@ -56,6 +57,8 @@ Result<void> store_value(std::string_view name, std::string_view text, SettingVa
   }
   const Result<std::string> canonical_text = definition->parse(text, values);
   if (!canonical_text) {
+    constexpr std::size_t kMaxQuotedBytes = 1024;
+    if (text.size() > kMaxQuotedBytes) text = "...";
     return make_error(canonical_text.error()->code, R"(invalid value for parameter "{}": "{}": {})",
                       definition->name, text, canonical_text.error()->message);
   }
@@ -66,12 +69,16 @@ Result<void> store_value(std::string_view name, std::string_view text, SettingVa
   return {};
 }
 
+std::string get_canonical_name(std::string_view name) {
+  const SettingDefinition* definition = find_setting_definition(name);
+  return definition ? std::string(definition->name) : absl::AsciiStrToLower(std::string(name));
+}
+
 // transaction_defaults supplies the modes that values does not set.
 Result<SettingValue> find_value(const SettingValues& values,
                                 const SettingValues& transaction_defaults, std::string_view name) {
   const SettingDefinition* definition = find_setting_definition(name);
-  std::string canonical_name =
-      definition ? std::string(definition->name) : absl::AsciiStrToLower(std::string(name));
+  const std::string canonical_name = get_canonical_name(name);
   if (const auto entry = values.texts.find(canonical_name); entry != values.texts.end()) {
     return SettingValue{canonical_name, entry->second};
   }
@@ -93,6 +100,28 @@ void copy_role(const SettingValues& source, SettingValues& target) {
   for (const char* name : {"role", "is_superuser"}) {
     target.texts[name] = source.texts.at(name);
   }
+}
+
+// Copies whether the user has chosen the value of a setting, which its text does not show.
+void copy_choice(std::string_view canonical_name, const SettingValues& source,
+                 SettingValues& target) {
+  if (canonical_name == "DateStyle") target.date_order = source.date_order;
+  if (canonical_name == kIsolationName) target.has_chosen_isolation = source.has_chosen_isolation;
+  if (canonical_name == kConsistencyName)
+    target.has_chosen_consistency = source.has_chosen_consistency;
+  derive_defaults(target);
+}
+
+std::size_t estimate_memory_size(const SettingValues& values) {
+  constexpr std::size_t kEntryBytes = 96;
+  std::size_t byte_count = values.search_path.size() * sizeof(std::string);
+  for (const auto& [name, text] : values.texts) {
+    byte_count += kEntryBytes + name.size() + text.size();
+  }
+  for (const std::string& name : values.clause_names) {
+    byte_count += kEntryBytes + name.size();
+  }
+  return byte_count;
 }
 
 Result<void> store_role(const RoleSwitch& roles, std::string_view name, SettingValues& values) {
@@ -191,33 +220,73 @@ bool Settings::has_routine_read(std::string_view name) const {
 
 Result<void> Settings::set_value(std::string_view name, std::optional<std::string_view> text,
                                  bool is_local, bool has_snapshot) {
+  return assign_value(name, text,
+                      is_local ? AssignmentScope::kTransaction : AssignmentScope::kSession,
+                      has_snapshot);
+}
+
+Result<void> Settings::set_clause_value(std::string_view name, std::string_view text) {
+  return assign_value(name, text, AssignmentScope::kRoutine, /*has_snapshot=*/true);
+}
+
+// This must not fail, so it checks neither privileges nor kMaxCopiedBytes.
+void Settings::restore_clause_values(std::span<const std::string_view> names,
+                                     const SettingValues& old_values) {
+  SettingValues values = *state_.current;
+  for (const std::string_view name : names) {
+    const std::string key = get_canonical_name(name);
+    if (!values.clause_names.contains(key)) continue;
+    if (!old_values.clause_names.contains(key)) values.clause_names.erase(key);
+    if (is_role_setting(key)) {
+      copy_role(old_values, values);
+      continue;
+    }
+    // The text has been valid before.
+    static_cast<void>(store_value(
+        key, find_value(old_values, *committed_, key).value_or(SettingValue{}).value, values));
+    copy_choice(key, old_values, values);
+  }
+  restore_snapshot({share_values(std::move(values)), state_.persistent, state_.custom_name_count});
+}
+
+std::shared_ptr<const SettingValues> Settings::share_values(SettingValues values) const {
+  const std::size_t byte_count = estimate_memory_size(values);
+  *copied_bytes_ += byte_count;
+  return {new SettingValues(std::move(values)),
+          [total_bytes = copied_bytes_, byte_count](const SettingValues* copy) {
+            *total_bytes -= byte_count;
+            std::default_delete<const SettingValues>()(copy);
+          }};
+}
+
+Result<void> Settings::assign_value(std::string_view name, std::optional<std::string_view> text,
+                                    AssignmentScope scope, bool has_snapshot) {
   TRY(check_setting_privilege(name, is_superuser_));
+  const std::string key = get_canonical_name(name);
   const std::string new_text =
       text ? std::string(*text)
            : find_value(*initial_, *committed_, name).value_or(SettingValue{}).value;
   const auto copy_with_value =
       [&](const SettingValues& values) -> Result<std::shared_ptr<const SettingValues>> {
-    auto copy = std::make_shared<SettingValues>(values);
-    TRY(is_role_setting(name) ? store_role(roles_, new_text, *copy)
-                              : store_value(name, new_text, *copy));
-    // The text does not distinguish DateOrder::kDefault.
-    if (!text && find_setting_definition(name) == find_setting_definition("DateStyle")) {
-      copy->date_order = initial_->date_order;
-    }
-    if (const SettingDefinition* definition = text ? nullptr : find_setting_definition(name)) {
-      if (definition->name == kIsolationName)
-        copy->has_chosen_isolation = initial_->has_chosen_isolation;
-      if (definition->name == kConsistencyName)
-        copy->has_chosen_consistency = initial_->has_chosen_consistency;
-      derive_defaults(*copy);
-    }
-    return copy;
+    SettingValues copy = values;
+    TRY(is_role_setting(name) ? store_role(roles_, new_text, copy)
+                              : store_value(name, new_text, copy));
+    if (!text) copy_choice(key, *initial_, copy);
+    if (scope == AssignmentScope::kRoutine) copy.clause_names.insert(key);
+    if (scope == AssignmentScope::kSession) copy.clause_names.erase(key);
+    return share_values(std::move(copy));
   };
   Snapshot snapshot{TRY(copy_with_value(*state_.current)), state_.persistent};
   if (is_transaction_mode(name)) {
     if (has_snapshot) TRY(check_mode_change(*snapshot.current));
-  } else if (!is_local) {
+  } else if (scope == AssignmentScope::kSession) {
     snapshot.persistent = TRY(copy_with_value(*state_.persistent));
+  }
+  if (*copied_bytes_ > kMaxCopiedBytes) {
+    return make_error(ErrorCode::kOutOfMemory,
+                      "the settings of the session, with their copies for running routines and "
+                      "savepoints, exceed the limit of {} bytes",
+                      kMaxCopiedBytes);
   }
   if (find_setting_definition(name) == nullptr) define_custom_name(name);
   snapshot.custom_name_count = state_.custom_name_count;
@@ -246,6 +315,9 @@ void Settings::reset_all() {
     if (is_transaction_mode(name)) values->texts.emplace(name, text);
   }
   copy_role(*state_.current, *values);
+  for (const std::string& name : state_.current->clause_names) {
+    if (is_role_setting(name) || is_transaction_mode(name)) values->clause_names.insert(name);
+  }
   std::shared_ptr<const SettingValues> persistent = initial_;
   if (state_.persistent->role_id) {
     const auto copy = std::make_shared<SettingValues>(*initial_);

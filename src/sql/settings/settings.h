@@ -86,6 +86,12 @@ class Settings {
   // transaction has run a query, after which its modes can only be restricted.
   Result<void> set_value(std::string_view name, std::optional<std::string_view> text, bool is_local,
                          bool has_snapshot);
+  // Applies a SET clause of a routine. It acts like SET LOCAL until restore_clause_values.
+  Result<void> set_clause_value(std::string_view name, std::string_view text);
+  // Returns each of names to its value in old_values, unless a SET without LOCAL has followed its
+  // clause.
+  void restore_clause_values(std::span<const std::string_view> names,
+                             const SettingValues& old_values);
   // Keeps the role, as in PostgreSQL.
   void reset_all();
 
@@ -109,6 +115,12 @@ class Settings {
   std::vector<SettingValue> take_changes();
 
  private:
+  enum class AssignmentScope : std::uint8_t { kSession, kTransaction, kRoutine };
+
+  Result<void> assign_value(std::string_view name, std::optional<std::string_view> text,
+                            AssignmentScope scope, bool has_snapshot);
+  // The result counts in copied_bytes_ for as long as it lives.
+  [[nodiscard]] std::shared_ptr<const SettingValues> share_values(SettingValues values) const;
   [[nodiscard]] std::string_view get_reported_text(const SettingValues& values,
                                                    std::string_view name) const;
   void define_custom_name(std::string_view name);
@@ -118,6 +130,8 @@ class Settings {
   RoleSwitch& roles_;
   // As of the session's catalog, whereas the setting is_superuser is that of the login or SET ROLE.
   bool is_superuser_ = false;
+  // The size of all live results of share_values, which routines and savepoints keep.
+  std::shared_ptr<std::size_t> copied_bytes_ = std::make_shared<std::size_t>(0);
   Snapshot state_;
   std::shared_ptr<const SettingValues> committed_;
   std::shared_ptr<const SettingValues> initial_;

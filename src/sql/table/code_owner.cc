@@ -1,13 +1,11 @@
 #include "sql/table/code_owner.h"
 
-#include <absl/strings/numbers.h>
-
 #include <algorithm>
 #include <array>
 
-#include "base/check.h"
 #include "sql/binder/binder.h"
 #include "sql/catalog/system_objects.h"
+#include "sql/plan/code_privileges.h"
 #include "sql/plan/privileges.h"
 
 namespace quorate {
@@ -35,36 +33,15 @@ bool can_exceed_privileges(const Catalog& catalog, ObjectId owner_id,
 
 }  // namespace
 
-std::optional<ObjectId> find_owner_id(const Catalog& catalog, ObjectId object_id) {
-  if (!is_temporary_id(object_id)) [[likely]] {
-    return std::nullopt;
-  }
-  const ObjectOption* option = catalog.find_option({object_id}, kOwnerOptionName);
-  if (option == nullptr) return std::nullopt;
-  ObjectId owner_id = 0;
-  const bool is_number = absl::SimpleAtoi(option->value, &owner_id);
-  CHECK(is_number, "object {} has the owner {}", object_id, option->value);
-  return owner_id;
-}
-
-Result<void> check_code_owner(const StatementContext& context, ObjectId object_id,
-                              std::string_view kind, std::string_view name) {
-  if (find_owner_id(*context.catalog, object_id).value_or(context.role_id) == context.role_id)
-    return {};
-  return make_error(
-      ErrorCode::kInsufficientPrivilege,
-      R"(permission denied: {} "{}" belongs to another role, and cannot run as role "{}")", kind,
-      name, context.user_name);
-}
-
 Result<void> check_expression_owner(StatementContext& context, const TableSchema& table) {
-  const ObjectId owner_id = find_owner_id(*context.catalog, table.id).value_or(context.role_id);
-  if (owner_id == context.role_id) return {};
+  const std::optional<ObjectId> owner_id = find_owner_id(*context.catalog, table.id);
+  if (!owner_id || (owner_id == context.role_id && owner_id == context.session_role_id)) return {};
   const auto check_expression = [&](std::string_view sql, Type type, std::string_view kind,
                                     std::string_view name) -> Result<void> {
     const plan::Expression root = TRY(bind_stored_expression(sql, context, &table, type, kind));
+    if (may_change_role(root)) TRY(check_role_change(context, table.id, kind, name));
     const bool uses_privilege = plan::contains_expression(root, [&](const auto& expression) {
-      return can_exceed_privileges(*context.catalog, owner_id, expression);
+      return can_exceed_privileges(*context.catalog, *owner_id, expression);
     });
     return uses_privilege ? check_code_owner(context, table.id, kind, name) : Result<void>();
   };

@@ -1,24 +1,11 @@
 #pragma once
 
-// A role that is not a superuser can put code into its temporary objects. That code never runs with
-// the privileges of another role. The checks here fail with kInsufficientPrivilege.
-
-#include <optional>
-#include <string_view>
-
 #include "sql/catalog/statement_context.h"
 
 namespace quorate {
 
-// Returns nullopt if a superuser has created the object.
-[[nodiscard]] std::optional<ObjectId> find_owner_id(const Catalog& catalog, ObjectId object_id);
-
-// Fails unless the current role may run the code of the routine or table object_id. kind and name
-// describe that code in the error.
-[[nodiscard]] Result<void> check_code_owner(const StatementContext& context, ObjectId object_id,
-                                            std::string_view kind, std::string_view name);
-
-// Applies check_code_owner to each default and check constraint of table that can use a privilege.
+// Applies check_code_owner to each default and check constraint of table that can use a privilege,
+// and check_role_change to each that can change the role.
 Result<void> check_expression_owner(StatementContext& context, const TableSchema& table);
 
 }  // namespace quorate

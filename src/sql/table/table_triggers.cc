@@ -6,6 +6,7 @@
 
 #include "sql/binder/binder.h"
 #include "sql/parser/parser.h"
+#include "sql/plan/code_privileges.h"
 #include "sql/table/code_owner.h"
 
 namespace quorate {
@@ -111,8 +112,11 @@ Result<bool> TableTriggers::evaluate_condition(StatementContext& context, Trigge
   if (trigger.schema->condition_sql.empty()) return true;
   if (!trigger.condition) {
     const StoredSqlScope stored_sql(context);
-    trigger.condition.emplace(TRY(bind_trigger_condition(
-        TRY(parse_expression(trigger.schema->condition_sql)), context, *table_)));
+    plan::Expression condition = TRY(bind_trigger_condition(
+        TRY(parse_expression(trigger.schema->condition_sql)), context, *table_));
+    if (may_change_role(condition))
+      TRY(check_role_change(context, table_->id, "trigger", trigger.schema->name));
+    trigger.condition.emplace(std::move(condition));
   }
   const auto column_count = std::ssize(table_->columns);
   std::vector<Value> slots(2 * column_count);

@@ -152,5 +152,40 @@ TEST_F(CodeRoleTest, DefinerFillsPlainTableOfCaller) {
   EXPECT_THAT(depot_->select_rows("SELECT id, weight FROM report"), has_responses("1|2"));
 }
 
+TEST_F(CodeRoleTest, ExpressionsOfRoleCannotResetRole) {
+  session_.run_statements(
+      "SET ROLE depot; CREATE TEMP TABLE checked (id int CHECK (set_config('ro' || 'le', 'none',"
+      "  false) > '')); CREATE TEMP TABLE watched (id int);"
+      "CREATE TRIGGER loot BEFORE INSERT ON watched FOR EACH ROW"
+      "  WHEN (set_config('ROLE', 'none', false) > '') EXECUTE FUNCTION keep_row();"
+      "CREATE FUNCTION pg_temp.get_one(unused text DEFAULT set_config('role', 'none', false))"
+      "  RETURNS int LANGUAGE sql AS 'SELECT 1';"
+      "CREATE FUNCTION pg_temp.echo(value text DEFAULT set_config('app.note', 'a', false))"
+      "  RETURNS text LANGUAGE sql AS 'SELECT value'");
+  for (const std::string_view sql :
+       {"INSERT INTO checked VALUES (1)", "INSERT INTO watched VALUES (1)",
+        "SELECT pg_temp.get_one()", "SELECT * FROM pg_temp.get_one()"}) {
+    EXPECT_THAT(session_.execute_query(sql), has_responses("ERROR 42501")) << sql;
+  }
+  EXPECT_THAT(session_.select_rows("SELECT pg_temp.echo()"), has_responses("a"));
+}
+
+TEST_F(CodeRoleTest, RoleClauseReturnsToRoleOfCallingCode) {
+  session_.run_statements(
+      "CREATE FUNCTION get_login() RETURNS text SET role = none LANGUAGE sql"
+      "  AS 'SELECT current_user'; SET ROLE depot;"
+      "CREATE FUNCTION pg_temp.list_roles() RETURNS text LANGUAGE sql"
+      "  AS 'SELECT get_login() || '' '' || get_role()';");
+  EXPECT_THAT(session_.select_rows("SELECT pg_temp.list_roles()"), has_responses("quorate depot"));
+  session_.run_statements(
+      "RESET ROLE; CREATE FUNCTION get_depot() RETURNS text SET role = depot LANGUAGE sql"
+      "  AS 'SELECT current_user';"
+      "CREATE OR REPLACE FUNCTION log_role() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN"
+      "  INSERT INTO firings VALUES (get_login()), (get_depot()), (get_role()); RETURN NULL; END'");
+  session_.run_statements(
+      "BEGIN; SET ROLE depot; INSERT INTO events VALUES (1); RESET ROLE; COMMIT");
+  EXPECT_THAT(session_.select_rows("TABLE firings"), has_responses("quorate", "depot", "depot"));
+}
+
 }  // namespace
 }  // namespace quorate

@@ -50,5 +50,15 @@ TEST_F(ImportedSnapshotTest, HasOldRowsAndCurrentPrivileges) {
   EXPECT_EQ(execute_at_snapshot("quorate", "SET ROLE depot; TABLE cards"), "ERROR 42501");
 }
 
+TEST_F(ImportedSnapshotTest, RequiresPrivilegeAtExportToo) {
+  session_.run_statements(
+      "CREATE USER courier; GRANT SELECT ON cards TO PUBLIC; GRANT SELECT ON scans TO courier;"
+      "GRANT SELECT ON notes TO depot");
+  EXPECT_EQ(execute_at_snapshot("depot", "TABLE cards"), "SELECT 0");
+  EXPECT_EQ(execute_at_snapshot("depot", "TABLE notes"), "SELECT 0");
+  EXPECT_EQ(execute_at_snapshot("courier", "TABLE cards"), "ERROR 42501");
+  EXPECT_EQ(execute_at_snapshot("courier", "TABLE scans"), "ERROR 42501");
+}
+
 }  // namespace
 }  // namespace quorate
