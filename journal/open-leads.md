@@ -66,7 +66,8 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 - A table lock fails its open readers only when its holder ends. A `READ COMMITTED` reader that commits before the holder's rollback, or beside
   DDL that is rolled back, can form a cycle with that holder's reads. Rule B of the design review, a counter at the request, would close that.
 - Under `READ COMMITTED` with replay, a write's positive row count can be outdated, and a rollback reports nothing.
-- After a write under `READ COMMITTED`, a name that still resolves keeps its old definition.
+- After a write under `READ COMMITTED`, `COPY FROM` and a `STABLE` function's queries do not compare the kept catalog with the newest.
+- A backfill after `ALTER DOMAIN ... SET DEFAULT` misses a concurrent insert under `REPEATABLE READ`.
 - A restart of a sequence misses an open insert of a value that its client had fetched before, unless a default, trigger or lock ties the table to it.
 - The bodies of temporary functions, prepared statements and custom settings count towards no memory limit.
 - Pages that release 0.4.0 copied have no page bound (D7), and the bound ignores an unchosen entry at the same index.

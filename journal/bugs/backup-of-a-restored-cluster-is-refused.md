@@ -24,3 +24,8 @@ None. A repository that is already affected still needs `--accept-unverified-his
 ## Test
 
 `tests/regressions/backup_of_restored_cluster_is_refused.py`.
+
+## The same cause
+
+Without an id in those markers, a writer that kept running during a second restore joined the new history and repeated sequence values. An independent model
+tester found that too: `tests/regressions/running_writer_survives_second_restore.py`.

@@ -17,6 +17,7 @@ A migration that had read a table excluded its concurrent writes only if it disc
 
 It also excludes them after a change of the table's name, or of a column's name or default, and for a new `NOT VALID` constraint. Counting every change
 of a column failed `TransactionCanCorrectRowsBeforeAddingTheConstraint`: a proposal already enforces `SET NOT NULL` on concurrent writes.
+Comparing constraints by name missed one that replaces another (`migration_of_replaced_constraint_misses_write.py`, by a second tester).
 
 ## Cost
 

@@ -15,7 +15,7 @@ Each new snapshot started after the holder's mark. The move compared only some p
 ## Fix
 
 The end of an `ACCESS EXCLUSIVE` lock marks an id of its own (`get_exclusive_lock_id`). Each move of the snapshot checks that id for every relation that was read,
-and all properties of its columns, and its checks. The next statement then fails, also in a read-only transaction. Weaker locks and `CREATE INDEX` do not wait
+and its columns and checks. The next statement then fails, also in a read-only transaction. Weaker locks and `CREATE INDEX` do not wait
 for a reader in PostgreSQL, and fail none here.
 
 The review proposed a counter that each request increments. The mark needs no further commit or lookup, but is set only when the holder ends. A holder that

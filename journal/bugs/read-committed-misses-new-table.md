@@ -17,7 +17,9 @@ The snapshot and its catalog stay after a schema change, and the use of the cata
 `record_catalog_read` logs a read of the catalog's tree, which is confirmed and validated like any other. Errors of class 42, missing schemas,
 `to_regclass`, `to_regtype`, system tables and DDL call it. Failing every statement after any schema change was rejected, because unrelated transactions would starve.
 
-A name that still resolves keeps its old meaning until the transaction ends, as that of a replaced function does. Moving the snapshot across a catalog change would end that.
+A second tester showed that a name which still resolved kept its old meaning: a replaced function's value was stored, and a row for a new partition was refused
+(`query_after_write_uses_old_catalog.py`). `check_kept_catalog` now fails a query if one of its relations, or any routine, type or role, differs in the writer's newest catalog.
+A query that reads no table does not wait for a sync point first. Moving the snapshot across a catalog change would need no error at all.
 
 ## Cost
 
@@ -25,4 +27,4 @@ Such a transaction gets `40001` if any schema change commits before it does.
 
 ## Test
 
-`tests/regressions/read_committed_misses_new_table.py` and `StatementSnapshotTest.OldCatalogDoesNotHideANewTable`
+Both scripts in `tests/regressions`, and `StatementSnapshotTest.OldCatalogDoesNotHideANewTable`

@@ -24,3 +24,8 @@ Such a statement is executed 9 times, and can give a waiting holder of one of it
 ## Test
 
 The script, in `tests/regressions`.
+
+## The same cause
+
+The bound also ends the repetition of a one-shot transaction that changes its own new row in a table without a primary key. An independent model tester
+found that too: `tests/regressions/waiting_update_of_inserted_row_repeats_forever.py`.

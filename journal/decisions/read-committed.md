@@ -13,7 +13,7 @@ Four details were added while building them:
 
 | Detail | Reason |
 |---|---|
-| Validation starts after the first statement that has really written a row, or asked for a lock | Until then nobody waits in PostgreSQL. Starting at `CREATE TEMP TABLE ... AS` failed a second copy of a changed table |
+| Validation starts after the first statement that has written a row, or asked for a lock or a change of a permanent table | Until then nobody waits in PostgreSQL. Starting at `CREATE TEMP TABLE ... AS` failed a second copy of a changed table |
 | The statements of one batch, and nested ones, share a point for 20 ms | All arrived before it. A round trip each would dominate `executemany` and row triggers |
 | An open cursor logs the rest of its range anew after a comparison | A fetch would otherwise be unchecked, or compare every earlier read again |
 | Under replay, a conflict only keeps the snapshot, and a positive row count is not confirmed | An error before the commit prevents the replay |

@@ -171,6 +171,10 @@ void Runner::record_loss(Transaction& transaction) {
   // The statements after the failed one have not run, so doubling an expired turn may not suffice.
   if (retry_state.ticket && retry_state.ticket->has_expired()) {
     retry_state.duration = std::max(retry_state.duration, kMaxIdleDuration);
+    // Under READ COMMITTED no attempt may have reached its commit, and shown its whole duration.
+    if (rows.get_options().is_read_committed)
+      retry_state.duration =
+          std::max(retry_state.duration, writer_.get_context().get_time() - retry_state.start_time);
   }
   rows.mark_validated_reads();
   const std::optional<RowTransaction::LostRead> lost_read =

@@ -37,7 +37,8 @@ Result<void> Runner::begin_query(Transaction& transaction, std::uint64_t fingerp
   is_opening_ = may_wait && rows->can_replace_snapshot();
   if (is_opening_) signature_.set_opening_statement(fingerprint);
   if (std::exchange(retry_state_.defers_turn, false)) return start_turn(*rows);
-  if (!is_opening_ || signature_.get_keys().empty()) return {};
+  if (!is_opening_ || (signature_.get_keys().empty() && !rows->get_options().is_read_committed))
+    return {};
   return match_recent_losses(*rows, signature_.get_keys());
 }
 
@@ -145,9 +146,9 @@ Result<void> Runner::start_turn(RowTransaction& rows) {
 
 std::optional<std::uint64_t> Runner::find_loss_signature(RowTransaction& rows,
                                                          std::span<const PageId> lost_pages) const {
-  if (!signature_.has_opening_statement() || signature_.get_keys().empty() || lost_pages.empty()) {
-    return std::nullopt;
-  }
+  if (!signature_.has_opening_statement() || lost_pages.empty()) return std::nullopt;
+  // Without keys, as after an insert with a generated one, only the statement identifies a retry.
+  if (signature_.get_keys().empty() && !rows.get_options().is_read_committed) return std::nullopt;
   const TreeKey* const key = signature_.find_key_on_leaf(rows.get_reads(), lost_pages.front());
   if (key == nullptr) return signature_.hash_all_keys();
   services_.scheduler.get_expected_versions().record_loss(signature_.get_opening_statement(),

@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "base/codec.h"
 #include "sql/catalog/partitions.h"
 #include "sql/catalog/system_trees.h"
 #include "txn/conflict_error.h"
@@ -14,9 +13,10 @@ TreeId get_guard_tree(ObjectId view_id) {
   return get_system_tree(kFirstViewGuardTreeIndex + view_id % kViewGuardTreeCount);
 }
 
-bool are_columns_equal(ColumnSchema left, ColumnSchema right) {
-  left.comment = right.comment = {};
-  return encode(left) == encode(right);
+// The renaming of a sequence or type rewrites a default, and waits for no reader of its table.
+bool are_columns_equal(const ColumnSchema& left, const ColumnSchema& right) {
+  return left.id == right.id && left.name == right.name && left.type == right.type &&
+         left.is_not_null == right.is_not_null;
 }
 
 // Returns whether the relation keeps its name, its rows, its columns and its checks. PostgreSQL

@@ -267,7 +267,7 @@ class Proposer {
       return std::ranges::any_of(constraints, [&](const auto& constraint) {
         return !constraint.is_validated &&
                std::ranges::none_of(old_constraints, [&](const auto& old_constraint) {
-                 return old_constraint.name == constraint.name;
+                 return encode(old_constraint) == encode(constraint);
                });
       });
     };

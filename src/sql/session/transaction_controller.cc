@@ -20,6 +20,7 @@
 #include "sql/plan/current_privileges.h"
 #include "sql/plan_cache/plan_properties.h"
 #include "sql/replication/slot_session.h"
+#include "sql/session/kept_catalog.h"
 #include "sql/session/lock_tables.h"
 #include "sql/session/replay.h"
 #include "txn/conflict_error.h"
@@ -45,7 +46,15 @@ bool is_loss(const Result<void>& result) {
 
 // Returns whether another catalog might have prevented an error with code.
 bool is_name_error(ErrorCode code) {
-  return code == ErrorCode::kInvalidSchemaName || get_sqlstate(code).starts_with("42");
+  // The label of an enum is a name too.
+  return code == ErrorCode::kInvalidSchemaName || code == ErrorCode::kInvalidTextRepresentation ||
+         get_sqlstate(code).starts_with("42");
+}
+
+bool modifies_shared_table(const Plan& plan) {
+  return plan.is_modifying && std::ranges::any_of(plan.accesses, [](const RelationAccess& access) {
+           return access.command != QueryCommand::kSelect && !is_temporary_id(access.id);
+         });
 }
 
 Result<void> ignore_cancellation(Result<void> result) {
@@ -211,7 +220,10 @@ Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(PreparedS
         (plan->plan->has_writing_call() || (kind != StatementKind::kRead && uses_snapshot()))) {
       TRY(require_current_data());
     }
-    TRY(begin_statement(plan->kind, !has_reading_arguments && confirms_after_execution(*plan)));
+    // PostgreSQL's lock of the table can make LOCK TABLE wait, also if no row changes.
+    const bool locks_table = get_options().is_read_committed && modifies_shared_table(*plan->plan);
+    TRY(begin_statement(locks_table ? StatementKind::kLocking : plan->kind,
+                        !has_reading_arguments && confirms_after_execution(*plan)));
     if (context_.catalog != plan->catalog.get())
       plan = TRY(statement.get_current_plan(context_, may_change_columns));
   }
@@ -234,8 +246,10 @@ Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(PreparedS
     // NOWAIT fails on a row that has changed since the snapshot.
     TRY(move_snapshot(plan->kind != StatementKind::kLocking || !has_nowait_lock(*plan->plan)));
   }
-  if (follows_write && is_interactive() && scans_virtual_table(*plan->plan))
-    TRY(context_.record_catalog_read());
+  if (follows_write && is_interactive() && get_options().is_read_committed) {
+    TRY(check_kept_catalog(context_, *plan->plan));
+    if (scans_virtual_table(*plan->plan)) TRY(context_.record_catalog_read());
+  }
   state_.execution.has_read_tables |= uses_snapshot();
   record_statement(plan->fingerprint);
   if (is_interactive()) {

@@ -42,7 +42,7 @@ std::uint64_t TransactionSignature::hash_key(const TreeKey& key) const {
 }
 
 std::uint64_t TransactionSignature::hash_all_keys() const {
-  std::uint64_t hash = 0;
+  std::uint64_t hash = fingerprint_.value_or(0);
   for (const TreeKey& key : keys_) {
     hash = absl::HashOf(hash, hash_key(key));
   }

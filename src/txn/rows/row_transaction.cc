@@ -96,7 +96,11 @@ Result<void> RowTransaction::begin_statement(StatementKind kind) {
                    (options_.is_read_committed && pages_->has_locked_rows());
   statement_kind_ = kind;
   has_tail_point_ = false;
-  if (kind == StatementKind::kAdvisoryLock) tail_point_expiry_time_ = MonotonicTime::min();
+  if (kind == StatementKind::kAdvisoryLock) {
+    tail_point_expiry_time_ = MonotonicTime::min();
+    // The next sync point does not apply to the reads that are confirmed.
+    if (is_in_tail()) reads_.seal_reads();
+  }
   waiting_.has_current_snapshot = moves_for_each_statement() && statement_count_ == 1 &&
                                   !pages_->get_freshness().is_unconfirmed();
   waiting_.protects_reads = false;
@@ -178,8 +182,8 @@ Result<void> RowTransaction::finish_execution() {
   TRY(pages_->apply_deferred_writes());
   mark_validated_reads();
   mark_isolated_reads();
-  // The commit validates all reads of a replayed transaction, but not all of another.
-  if (!is_loser_replayed_) TRY(confirm_tail_reads());
+  // Otherwise the commit validates them.
+  if (omits_validation() || (options_.waits_for_rows && is_buffering_)) TRY(confirm_tail_reads());
   tail_point_.reset();
   first_unconfirmed_read_.reset();
   if (!has_buffered_work()) {

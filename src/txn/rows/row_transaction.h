@@ -259,8 +259,8 @@ class RowTransaction final : public Transaction {
   // Returns whether no earlier statement has written or locked a row, so that PostgreSQL would have
   // made nobody wait during the current one, and no statement has asked for a lock.
   [[nodiscard]] bool omits_validation() const {
-    return options_.is_read_committed && is_buffering_ && !is_loser_replayed_ &&
-           !follows_row_lock_ && !has_locking_statement_;
+    return options_.is_read_committed && is_buffering_ && !follows_row_lock_ &&
+           !has_locking_statement_;
   }
   // Returns whether WaitingStatement, or a round before the statement, confirms its reads.
   [[nodiscard]] bool has_waiting_confirmation() const;

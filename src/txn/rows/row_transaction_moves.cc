@@ -87,7 +87,7 @@ Result<void> RowTransaction::confirm_tail_reads() {
 Result<void> RowTransaction::confirm_result(bool is_row_count) {
   if (!is_in_tail()) return {};
   // The replay compares the row count. A failure here would prevent it.
-  if (is_row_count && is_loser_replayed_) {
+  if (is_row_count && is_loser_replayed_ && !omits_validation()) {
     first_unconfirmed_read_.reset();
     reads_.seal_reads();
   }

@@ -54,7 +54,7 @@ TEST_F(StatementSnapshotTest, QueryAfterAWriteSeesEachAcknowledgedCommit) {
 }
 
 TEST_F(StatementSnapshotTest, ReadsAreNotValidatedUntilARowIsLocked) {
-  begin_with("DELETE FROM accounts WHERE id = 0");
+  begin_with("CREATE TEMP TABLE scratch AS SELECT 1");
   for (int total = 0; total < 3; ++total) {
     EXPECT_THAT(session_.select_rows(kRead), has_responses(std::to_string(total)));
     peer_.run_statements(kChangeRead);

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "sql/context/session_context.h"
+#include "sql/plan/plan.h"
+
+namespace quorate {
+
+// After a write, READ COMMITTED keeps its catalog. Fails with kSerializationFailure if plan could
+// have another meaning in the newest catalog of the writer.
+Result<void> check_kept_catalog(SessionContext& context, const Plan& plan);
+
+}  // namespace quorate
