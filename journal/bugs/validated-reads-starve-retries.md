@@ -19,7 +19,3 @@ Independent model testers, who tried to break [that change](../decisions/read-co
 ## Cost
 
 A client that waits for a session which its own reservation blocks now doubles that reservation with each retry, up to 2 minutes.
-
-## Still open
-
-`tests/known_issues/volatile_cursor_fails_after_concurrent_update.py`: the reads of such a cursor count as those of its fetch, not of its `DECLARE`.

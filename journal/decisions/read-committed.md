@@ -27,7 +27,7 @@ Four details were added while building them:
 | `LaterCommitMayChangeTheResult` | `LaterChangeOfTheResultFailsTheCommit` |
 | `FirstRollbackFailsIfItsWriteHasPassedAnOutdatedRead`, `FirstRollbackFailsAfterACommitWithAnOutdatedRead` | `ReadIsValidatedWhileARivalHasYetToRollBack` |
 | `FirstRollbackSucceedsIfPostgresAllowsItsResults`, `FirstRollbackSucceedsAfterACommitWithACurrentRead` | `CurrentReadCommitsBesideAWriteThatIsRolledBack` |
-| `LargeUpdateCommitsBesideAnInsertOutsideItsRange` | `LargeUpdateCommitsByItsRetryBesideAnInsertOutsideItsRange` |
+| `LargeUpdateCommitsBesideAnInsertOutsideItsRange` | `LargeUpdateCommitsByItsRetryBesideAnInsertOutsideItsRange`, and beside steady inserts `large_update_after_write_commits_beside_inserts.py` |
 
 The rest of this page describes the design of release 0.4.0. Only its moves of the snapshot remain.
 
