@@ -18,7 +18,7 @@ It expands only the single column of a call.
 
 ## Cost
 
-A view that was created over the flattened columns must be created again.
+The fix does not apply inside views: see [the upgrade changed views](upgrade-changed-views-on-table-functions.md).
 
 ## Test
 

@@ -250,6 +250,38 @@ TEST_P(ReleasedViewTest, KeepsTheTypeOfANestedNullIf) {
 
 INSTANTIATE_TEST_SUITE_P(Releases, ReleasedViewTest, testing::Values("0.1.0"));
 
+// See definitions.sql.
+class ReleasedDefinitionTest : public UpgradeTest {
+ protected:
+  void expect_view_rows() {
+    SqlClient client(cluster_.get_dsn(0));
+    EXPECT_EQ(client.execute("TABLE currencies"), "1|EUR");
+    EXPECT_EQ(client.execute("TABLE amounts"), "1|5");
+    EXPECT_EQ(client.execute("TABLE prices"), "1|5|EUR|express");
+  }
+};
+
+TEST_P(ReleasedDefinitionTest, ViewKeepsTheFieldsOfACompositeColumnAlsoInABackup) {
+  ASSERT_NO_FATAL_FAILURE(start_released_cluster("definitions_cluster.tar.xz"));
+  expect_view_rows();
+  const std::string dsn = cluster_.get_dsn(0);
+  EXPECT_TRUE(run_to_success({"pg_dump", "--schema-only", dsn}));
+  const std::filesystem::path backup_file = cluster_.get_directory() / "backup";
+  ASSERT_TRUE(is_success(run_quorate({"backup", "--dsn", dsn, "--output", backup_file})));
+  SqlClient(dsn).execute_checked("DROP SCHEMA public CASCADE; CREATE SCHEMA public");
+  ASSERT_TRUE(is_success(run_quorate({"restore", "--dsn", dsn, "--input", backup_file})));
+  expect_view_rows();
+}
+
+TEST_P(ReleasedDefinitionTest, RoutineGetsTheArrayOfAnElementDomain) {
+  ASSERT_NO_FATAL_FAILURE(start_released_cluster("definitions_cluster.tar.xz"));
+  SqlClient client(cluster_.get_dsn(0));
+  EXPECT_EQ(client.execute("SELECT count_stops(stops) FROM routes"), "0");
+  EXPECT_EQ(client.execute("SELECT cardinality(get_stops())"), "0");
+}
+
+INSTANTIATE_TEST_SUITE_P(Releases, ReleasedDefinitionTest, testing::Values("ac15da91"));
+
 using DamagedTableTest = UpgradeTest;
 
 // See damaged.sql.

@@ -140,7 +140,9 @@ class ExpressionBinder {
     const std::optional<TypeId> element_type = get_type_info(type.id).element_type;
     Expression operand =
         element_type && operands_[0].is(ast::Construct::kArray)
-            ? TRY(bind_array(operands_[0].operands, Type{*element_type, type.typmod}))
+            ? TRY(bind_array(
+                  operands_[0].operands,
+                  find_element_domain(state_, type).value_or(Type{*element_type, type.typmod})))
             : TRY(bind_expression(clause_, operands_[0]));
     operand = TRY(coerce_expression(state_, std::move(operand), type, CastContext::kExplicit));
     operand.type = type;
@@ -293,8 +295,10 @@ class ExpressionBinder {
     }
     if (element_type) {
       for (Expression& element : elements) {
-        element = TRY(
-            coerce_expression(state_, std::move(element), *element_type, CastContext::kExplicit));
+        // The cast of the array checks a domain, but only the domain can read a parameter.
+        const Type type =
+            is_untyped_parameter(element) ? *element_type : element_type->get_base_type();
+        element = TRY(coerce_expression(state_, std::move(element), type, CastContext::kExplicit));
       }
       return make_array(*element_type, std::move(elements));
     }

@@ -171,7 +171,10 @@ class FromBinder {
     }
     BoundFrom result = TRY(bind_table_function(function, alias, scope));
     if (!function.columns.empty()) TRY(define_result_columns(state_, function.columns, result));
-    const plan::SlotSet field_slots = list_field_slots(result.root);
+    // The views of release 0.4.0 and of its backups name or count the fields of every composite
+    // column, and nothing distinguishes their text from that of a later view.
+    const bool is_in_view = state_.current_view != nullptr || state_.new_view != nullptr;
+    const plan::SlotSet field_slots = is_in_view ? plan::SlotSet() : list_field_slots(result.root);
     if (has_volatile_expression(result.root) && get_outer_slots(result.root).empty()) {
       result.root = materialize_rows(std::move(result.root), result.tables[0]);
     }

@@ -228,13 +228,13 @@ Result<Value> check_domain(const Call& call) {
 Result<Expression> coerce_to_base_type(StatementState& state, Expression expression, Type domain,
                                        CastContext cast_context) {
   const TypeId source = expression.type.id;
-  const auto* parameter = expression.get_if<plan::ParameterReference>();
-  if (source == TypeId::kUnknown && parameter != nullptr && !parameter->is_literal) {
+  if (is_untyped_parameter(expression)) {
     cast_context = CastContext::kAssignment;
-    Type& inferred = state.plan.parameter_types[parameter->index];
+    Type& inferred =
+        state.plan.parameter_types[expression.get_if<plan::ParameterReference>()->index];
     if (inferred.id == TypeId::kUnknown && get_scalar_type(domain.id) == TypeId::kInterval)
       inferred = domain.get_base_type();
-  } else if (is_array_type(domain.domain) && domain.typmod != kNoTypmod &&
+  } else if (domain.typmod != kNoTypmod && find_element_domain(state, domain) &&
              (source == TypeId::kUnknown ||
               get_type_info(source).category == TypeCategory::kString)) {
     const int position = expression.position;
@@ -276,6 +276,23 @@ std::optional<plan::Comparison> find_comparison(std::string_view name, const Fun
 }
 
 }  // namespace
+
+bool is_untyped_parameter(const Expression& expression) {
+  const auto* parameter = expression.get_if<plan::ParameterReference>();
+  return expression.type.id == TypeId::kUnknown && parameter != nullptr && !parameter->is_literal;
+}
+
+std::optional<Type> find_element_domain(const StatementState& state, Type type) {
+  while (is_array_type(type.id) && type.is_domain()) {
+    if (is_array_type(type.domain))
+      return Type{get_element_type(type.id), type.typmod, get_element_type(type.domain)};
+    const auto* domain =
+        std::get_if<TypeSchema>(state.context.catalog->find_type_object(type.domain));
+    if (domain == nullptr) break;
+    type = domain->base_type;
+  }
+  return std::nullopt;
+}
 
 std::vector<TypeId> get_type_ids(std::span<const Expression> expressions) {
   std::vector<TypeId> types;
@@ -352,7 +369,16 @@ Result<Type> coerce_to_common_type(StatementState& state, std::span<Expression* 
     types.push_back(expression->type);
   }
   const Type common_type = TRY(select_common_type(types, construct));
+  // If all typed inputs are arrays of one domain, the others are read with the typmod of that
+  // domain.
+  std::erase(types, Type{TypeId::kUnknown});
+  const bool has_element_typmod = !types.empty() && types.front().is_domain() &&
+                                  is_array_type(types.front().domain) &&
+                                  types.front().typmod != kNoTypmod &&
+                                  std::ranges::count(types, types.front()) == std::ssize(types);
   for (Expression* expression : expressions) {
+    if (has_element_typmod && expression->type.id == TypeId::kUnknown)
+      *expression = TRY(coerce_expression(state, std::move(*expression), types.front()));
     *expression = TRY(coerce_expression(state, std::move(*expression), common_type));
   }
   return common_type;

@@ -2,6 +2,7 @@
 
 // Builds typed expressions from bound operands: casts, calls and operators.
 
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -11,6 +12,11 @@
 #include "types/cast.h"
 
 namespace quorate::binder {
+
+[[nodiscard]] bool is_untyped_parameter(const Expression& expression);
+
+// Returns the type of the elements if type is an array of a domain, or a domain over such an array.
+[[nodiscard]] std::optional<Type> find_element_domain(const StatementState& state, Type type);
 
 [[nodiscard]] std::vector<TypeId> get_type_ids(std::span<const Expression> expressions);
 

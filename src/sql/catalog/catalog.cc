@@ -44,30 +44,42 @@ std::span<const Element> get_list(const PersistentMap<Key, std::vector<Element>>
   return list == nullptr ? std::span<const Element>() : *list;
 }
 
+// Calls visit_type for the type of each column, parameter and result of object.
+void visit_value_types(auto& object, const auto& visit_type) {
+  std::visit(
+      [&](auto& schema) {
+        if constexpr (requires { schema.columns; }) {
+          for (auto& column : schema.columns) {
+            visit_type(column.type);
+          }
+        } else if constexpr (requires { schema.result_type; }) {
+          visit_type(schema.result_type);
+          for (auto& parameter : schema.parameters) {
+            visit_type(parameter.type);
+          }
+        }
+      },
+      object);
+}
+
 // Release 0.4.0 stored a column made from ARRAY(SELECT domain_value) with the domain of its
-// elements as its own. Returns a copy of object with the array of that domain, or null if it needs
-// none.
+// elements as its own, and %TYPE copied that to routines. Returns a copy of object with the array
+// of that domain, or null if it needs none.
 std::shared_ptr<const CatalogObject> repair_array_domains(const Catalog& catalog,
                                                           const CatalogObject& object) {
-  const auto has_element_domain = [&](const ColumnSchema& column) {
-    const Type type = column.type;
+  const auto has_element_domain = [&](Type type) {
     if (!type.is_domain() || !is_array_type(type.id) || is_array_type(type.domain)) return false;
     const auto* domain =
         std::get_if<TypeSchema>(catalog.find_any_object(get_type_object_id(type.domain)));
     return domain != nullptr && domain->base_type.id == get_scalar_type(type.id);
   };
-  if (std::ranges::none_of(get_object_columns(object), has_element_domain)) return nullptr;
+  bool needs_repair = false;
+  visit_value_types(object, [&](Type type) { needs_repair |= has_element_domain(type); });
+  if (!needs_repair) return nullptr;
   const auto copy = std::make_shared<CatalogObject>(object);
-  std::visit(
-      [&](auto& schema) {
-        if constexpr (requires { schema.columns; }) {
-          for (ColumnSchema& column : schema.columns) {
-            if (has_element_domain(column))
-              column.type.domain = *find_array_type(column.type.domain);
-          }
-        }
-      },
-      *copy);
+  visit_value_types(*copy, [&](Type& type) {
+    if (has_element_domain(type)) type.domain = *find_array_type(type.domain);
+  });
   return copy;
 }
 

@@ -55,6 +55,8 @@ struct Target {
   std::string subfield_name{};
   // What the name means instead if variable turns out to have no fields. Can be null.
   std::shared_ptr<const Target> outer_target{};
+  // The parser rejects a CONSTANT only if all meanings of the name are one.
+  bool is_constant = false;
 };
 
 struct Query {

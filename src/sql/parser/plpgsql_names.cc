@@ -29,6 +29,12 @@ struct DottedName {
   Names names;
 };
 
+bool is_cursor(VariableIndex index) {
+  const PLpgSQL_datum* const datum = library_datums[index];
+  return datum->dtype == PLPGSQL_DTYPE_VAR &&
+         cast_node<PLpgSQL_var>(datum).datatype->typoid == kRefcursorOid;
+}
+
 std::vector<Target> find_targets(const PLpgSQL_nsitem* scope, const Names& names) {
   const std::string_view first = names[0];
   const std::string second = names[1];
@@ -50,6 +56,9 @@ std::vector<Target> find_targets(const PLpgSQL_nsitem* scope, const Names& names
     }
     labeled_variable.reset();
   }
+  for (Target& target : targets) {
+    target.is_constant = cast_node<PLpgSQL_variable>(library_datums[target.variable]).isconst;
+  }
   return targets;
 }
 
@@ -61,8 +70,12 @@ PLpgSQL_datum* create_datum(const Names& names) {
   {
     const std::vector<Target> targets = find_targets(scope, names);
     if (targets.empty()) return nullptr;
-    variable = targets.front().variable;
-    if (targets.front().field_name.empty()) return library_datums[variable];
+    if (const Target& last = targets.back();
+        last.field_name.empty() && (targets.size() == 1 || is_cursor(last.variable))) {
+      return library_datums[last.variable];
+    }
+    // Which of them applies depends on their types, so the interpreter checks the one that does.
+    variable = std::ranges::min(targets, {}, &Target::is_constant).variable;
   }
   auto* const name = static_cast<DottedName*>(palloc0(sizeof(DottedName)));
   name->field.dtype = PLPGSQL_DTYPE_RECFIELD;

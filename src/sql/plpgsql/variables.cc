@@ -7,6 +7,15 @@
 #include "types/wire_format.h"
 
 namespace quorate::plpgsql {
+namespace {
+
+Result<void> check_assignable(const Program& program, const Target& target) {
+  if (!target.is_constant) return {};
+  return make_error(ErrorCode{pack_sqlstate("22005")}, R"(variable "{}" is declared CONSTANT)",
+                    program.variables[target.variable].name);
+}
+
+}  // namespace
 
 Result<Value> make_row_value(TypeId type, std::span<const ResultColumn> columns,
                              std::span<const Value> row) {
@@ -172,7 +181,9 @@ Result<TypedValue> Variables::replace_field(const TypedValue& record, std::strin
 }
 
 Result<void> Variables::assign_value(const Target& target, const TypedValue& source) {
-  const auto& [index, field_name, subfield_name, outer_target] = select_target(target);
+  const Target& selected = select_target(target);
+  TRY(check_assignable(program_, selected));
+  const auto& [index, field_name, subfield_name, outer_target, is_constant] = selected;
   const Variable& variable = variables_[index];
   const bool is_scalar = variable.kind == Variable::Kind::kScalar;
   if (field_name.empty())
@@ -200,10 +211,12 @@ Result<void> Variables::assign_value(const Target& target, const TypedValue& sou
 
 Result<void> Variables::assign_element(const Target& target, const Value& subscript,
                                        const TypedValue& source) {
-  // For a field, this is its record, which is refused below.
-  const VariableIndex index = select_target(target).variable;
+  const Target& selected = select_target(target);
+  TRY(check_assignable(program_, selected));
+  const VariableIndex index = selected.variable;
   const auto [array, type] = TRY(get_value(index));
-  if (!is_array_type(type.id) || (!subscript.is_null() && subscript.get_integer() < 1)) {
+  if (!selected.field_name.empty() || !is_array_type(type.id) ||
+      (!subscript.is_null() && subscript.get_integer() < 1)) {
     return make_error(ErrorCode::kFeatureNotSupported,
                       "only an array element with a positive subscript can be assigned");
   }
@@ -231,6 +244,7 @@ Result<void> Variables::assign_row(std::span<const Target> targets, const Column
     return TypedValue{row.empty() ? Value() : row[index], (*columns)[index].type};
   };
   const Target& first = select_target(targets.front());
+  TRY(check_assignable(program_, first));
   const Variable& variable = variables_[first.variable];
   if (targets.size() > 1 || !variable.has_fields() || !first.field_name.empty()) {
     for (std::size_t index = 0; index < targets.size(); ++index) {

@@ -29,3 +29,19 @@ EXECUTE add_policy ('BERN', '90');
 SELECT '{BERN}'::code[];
 SELECT '{BERN}'::text::code[];
 SELECT * FROM json_populate_record(NULL::policy, '{"code": "BERN"}');
+
+CREATE DOMAIN route AS code[];
+CREATE DOMAIN long_route AS route;
+CREATE DOMAIN schedule AS days[];
+PREPARE make_arrays AS SELECT ARRAY[$1]::code[]::text, ARRAY[$2, '1 day']::schedule::text;
+EXECUTE make_arrays ('BER', '90');
+PREPARE choose_reminders AS SELECT coalesce($1, reminders)::text FROM policy;
+EXECUTE choose_reminders ('{90}');
+EXECUTE choose_reminders (NULL);
+SELECT '{90}'::schedule::text, '{HAM}'::long_route::text, ARRAY['BERN']::code[]::text;
+SELECT (CASE WHEN code = 'BER' THEN '{5}' ELSE reminders END)::text, coalesce(NULL, reminders)::text FROM policy;
+
+-- errors
+EXECUTE make_arrays ('BERN', '90');
+SELECT '{HAMM}'::route;
+SELECT '{HAMM}'::long_route;

@@ -32,3 +32,20 @@ CREATE FUNCTION sum_identifiers() RETURNS int LANGUAGE plpgsql AS $$ DECLARE shi
 CREATE FUNCTION items(items int[]) RETURNS int[] LANGUAGE plpgsql AS $$ BEGIN items.items[1] := 5; RETURN items.items; END $$;
 SELECT surcharge(100), new_charge(4.75, 'EUR'), total(5), sum_identifiers(), items('{1,2}');
 SELECT assign_alias();
+
+-- A scalar variable does not hide a label.
+CREATE FUNCTION assign_rate() RETURNS int LANGUAGE plpgsql AS $$ <<fee>> DECLARE rate int := 1; fee CONSTANT int := 3; rates CURSOR FOR SELECT 4; BEGIN OPEN fee.rates; FETCH fee.rates INTO fee.rate; fee.rate := rate + fee; RETURN rate; END $$;
+SELECT assign_rate();
+
+-- errors
+DO $$ <<fee>> DECLARE rate CONSTANT int := 1; fee int; BEGIN fee.rate := 5; END $$;
+DO $$ <<fee>> DECLARE rate CONSTANT int := 1; fee int; BEGIN SELECT 5 INTO fee.rate; END $$;
+DO $$ <<fee>> DECLARE rates CONSTANT int[] := '{1}'; fee int; BEGIN fee.rates[1] := 5; END $$;
+DO $$ <<fee>> DECLARE amount int; fee CONSTANT charge := '(1,EUR,2)'; BEGIN fee.amount := 5; END $$;
+
+-- unsupported
+DO $$ DECLARE p int[] := '{1}'; BEGIN DECLARE p int; BEGIN p.x[1] := 99; END; END $$;
+
+-- In an SQL function, the name of the function comes before a parameter with fields.
+CREATE FUNCTION fee(fee charge, amount int) RETURNS text LANGUAGE sql AS $$ SELECT concat_ws(' ', fee.amount, fee.currency, fee.fee, fee) $$;
+SELECT fee('(500,EUR,1)', 7);

@@ -1,0 +1,25 @@
+# Input to an array of a domain was truncated, or stored as zero days
+
+## Found by
+
+An independent model tester, script `domain_array_input_is_truncated.py`.
+
+## Symptom
+
+`ARRAY[$1]::code[]` turned `BERN` into `BER`. A domain over such an array, `coalesce` and `EXECUTE` also ignored the type modifier.
+
+## Cause
+
+These paths read the untyped value as the base type.
+
+## Fix
+
+`find_element_domain` finds the domain of the elements, also below other domains, and reads a parameter in `ARRAY[...]`. An untyped input of `coalesce` or `CASE` is read as the array of the others. `EXECUTE` parses a string with the fields of its interval array.
+
+## Cost
+
+An untyped operand of an operator or function is still read as the base type: `tests/known_issues/domain_array_operand_ignores_type_modifier.py`.
+
+## Test
+
+`tests/sql/scripts/domain_inputs.sql`, and the script in `tests/regressions`.
