@@ -337,6 +337,10 @@ Result<BoundSql> SqlRunner::bind_sql(const Sql& sql) const {
     }
     index = entry.previous_index;
   }
+  // In an SQL function, function_name.parameter hides a field of a parameter with that name.
+  if (!program_.assigns_call_outputs)
+    std::ranges::stable_partition(entries,
+                                  [](const auto& name) { return !name.qualifier.empty(); });
   std::vector<ast::Statement> statements = TRY(parse_statements(sql.text));
   if (statements.size() != 1)
     return make_error(ErrorCode::kSyntaxError, "expected exactly one statement");

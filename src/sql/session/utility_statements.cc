@@ -18,6 +18,7 @@
 #include "sql/session/statement_executor.h"
 #include "sql/table/code_owner.h"
 #include "sql/table/table_triggers.h"
+#include "types/wire_format.h"
 
 namespace quorate {
 namespace {
@@ -76,8 +77,17 @@ Result<std::vector<plan::Expression>> bind_arguments(const ast::Execute& stateme
   std::vector<plan::Expression> arguments;
   arguments.reserve(types.size());
   for (const ast::Expression& argument : statement.arguments) {
-    arguments.push_back(TRY(bind_row_expression(argument, context, nullptr, types[arguments.size()],
-                                                "EXECUTE parameters")));
+    const Type type = types[arguments.size()];
+    const auto* literal = std::get_if<ast::Literal>(&argument.node);
+    // Only an array of a domain gives an array parameter a typmod, which a cast would not read.
+    if (literal != nullptr && literal->kind == ast::Literal::Kind::kString &&
+        is_array_type(type.id) && type.typmod != kNoTypmod && !type.is_domain()) {
+      arguments.push_back(plan::make_expression(
+          plan::Constant{TRY(parse_text(type, literal->text, context.evaluation))}, type));
+    } else {
+      arguments.push_back(
+          TRY(bind_row_expression(argument, context, nullptr, type, "EXECUTE parameters")));
+    }
   }
   return arguments;
 }
