@@ -41,11 +41,13 @@ struct TracedQuery {
   BindingTrace trace;
 };
 
-// If view is null, sql sees all current columns.
+// If view is null, sql is bound as the query of a new view, which sees all current columns.
 Result<TracedQuery> trace_view_query(StatementContext& context, std::string_view sql,
                                      const ViewSchema* view) {
   TracedQuery query;
   const ast::QueryPointer syntax = TRY(parse_query(sql));
+  const ViewSchema new_view;
+  if (view == nullptr) view = &new_view;
   query.columns = TRY(bind_statement(*syntax, context, {}, &query.trace, view)).columns;
   return query;
 }
