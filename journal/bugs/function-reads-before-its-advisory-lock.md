@@ -20,7 +20,7 @@ also covers a later fetch, which finds the lock already held. After a write, the
 
 ## Cost
 
-One round trip for each such query while the session holds a lock, and `40001` if the schema has changed since the outer snapshot. Not measured.
+One round trip for each such query while the session holds a lock. Not measured.
 
 ## Test
 

@@ -40,18 +40,34 @@ LogHeaders create_close_markers(const LogHeaders& last_headers) {
   return markers;
 }
 
-// Removes only the entries that a node creates. path can be a mount point or a symbolic link to
+// Regular expressions for the names that a node creates in one of its subdirectories.
+struct EntryPatterns {
+  const char* files;
+  const char* directories;
+};
+
+constexpr EntryPatterns kWalPatterns{
+    .files = R"(wal-[0-9a-f]{16}|log-\d{1,3}-(0|[1-9]\d*)|records-lost)",
+    .directories = R"(owner-[0-9a-f]{8}-\d+)"};
+constexpr EntryPatterns kPagePatterns{
+    .files = R"(\d{6,}\.(log|sst|blob|dbtmp)(\.trash)?|(MANIFEST|OPTIONS)-\d+(\.dbtmp)?|)"
+             R"(CURRENT|IDENTITY|LOCK|batch\.tmp|(compaction-\d+|read-probe|lost-keys)(\.tmp)?)",
+    .directories = R"(owner-[0-9a-f]{8}-\d+|loading|detached|damaged|unreadable)"};
+
+// Removes only the entries that match patterns. path can be a mount point or a symbolic link to
 // a disk that has other contents.
-Result<void> clear_directory(const std::filesystem::path& path) {
-  static const std::regex own_name_pattern(
-      R"(\d{6,}\.(log|sst|blob|dbtmp)(\.trash)?|(MANIFEST|OPTIONS)-\d+(\.dbtmp)?|CURRENT|IDENTITY|LOCK|)"
-      R"((owner|wal|log|compaction)-[-0-9a-f]+(\.tmp)?|)"
-      R"(batch\.tmp|read-probe|records-lost|loading|damaged|unreadable)");
+Result<void> clear_directory(const std::filesystem::path& path, const EntryPatterns& patterns) {
+  const std::regex file_pattern(patterns.files);
+  const std::regex directory_pattern(patterns.directories);
   if (!TRY(probe_path(path))) return {};
   std::error_code error;
   for (std::filesystem::directory_iterator entry(path, error), end; entry != end;
        entry.increment(error)) {
-    if (std::regex_match(entry->path().filename().native(), own_name_pattern))
+    // An entry whose type is unreadable, such as a dangling link, counts as a file.
+    std::error_code type_error;
+    const bool is_directory = entry->is_directory(type_error);
+    if (std::regex_match(entry->path().filename().native(),
+                         is_directory ? directory_pattern : file_pattern))
       TRY(remove_directory(entry->path()));
   }
   if (error) return make_file_error("list", path, error.value());
@@ -242,8 +258,8 @@ class RestoreService final : public NodeService, private MessageReceiver {
 
 Result<std::unique_ptr<NodeService>> create_restore_service(const NodeEnvironment& environment) {
   const DataDirectory& directory = *environment.data_directory;
-  TRY(clear_directory(directory.get_wal_path()));
-  TRY(clear_directory(directory.get_pages_path()));
+  TRY(clear_directory(directory.get_wal_path(), kWalPatterns));
+  TRY(clear_directory(directory.get_pages_path(), kPagePatterns));
   return std::make_unique<RestoreService>(
       environment, TRY(open_file_disk(environment.loop, directory.get_wal_path())));
 }

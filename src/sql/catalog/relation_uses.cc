@@ -44,6 +44,11 @@ bool has_same_definition(const Catalog& old_catalog, const Catalog& catalog, Obj
                             &CheckConstraint::name);
 }
 
+Failure make_relation_conflict_error() {
+  return make_conflict_error(
+      "a schema change or lock of a relation that this transaction has read");
+}
+
 }  // namespace
 
 TreeId get_table_guard_tree(ObjectId table_id) {
@@ -94,8 +99,16 @@ void record_catalog_move(StatementContext& context, TransactionRunner& runner,
 
 Result<void> check_relation_moves(const StatementContext& context) {
   if (!context.used_trees.has_outdated_relation()) return {};
-  return make_conflict_error(
-      "a schema change or lock of a relation that this transaction has read");
+  return make_relation_conflict_error();
+}
+
+Result<void> check_relation_definitions(const StatementContext& context,
+                                        const Catalog& old_catalog) {
+  for (const ObjectId id : context.used_trees.get_relation_ids()) {
+    if (!has_same_definition(old_catalog, *context.catalog, id))
+      return make_relation_conflict_error();
+  }
+  return {};
 }
 
 Result<void> validate_relation_reads(StatementContext& context, bool keeps_all_writes) {

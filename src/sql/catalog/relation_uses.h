@@ -32,6 +32,10 @@ void record_catalog_move(StatementContext& context, TransactionRunner& runner,
 // transaction.
 [[nodiscard]] Result<void> check_relation_moves(const StatementContext& context);
 
+// Likewise for a nested statement that uses the catalog of context instead of old_catalog.
+[[nodiscard]] Result<void> check_relation_definitions(const StatementContext& context,
+                                                      const Catalog& old_catalog);
+
 // PostgreSQL makes a change of a relation wait for its readers. This makes the commit of a reader
 // fail instead, if such a change precedes it. keeps_all_writes says that none was rolled back.
 Result<void> validate_relation_reads(StatementContext& context, bool keeps_all_writes);

@@ -237,18 +237,16 @@ Result<void> add_name_to_stored_versions(Transaction& transaction, std::string_v
   for (const ObjectId id : TRY(list_published_table_ids(transaction))) {
     PublishedTable version = TRY(read_published_table(transaction, id));
     std::vector<TablePublication>& entries = version.publications;
-    const std::size_t old_count = entries.size();
-    for (std::size_t index = 0; index < old_count; ++index) {
-      if (entries[index].name != old_name) continue;
-      TablePublication alias = entries[index];
+    if (std::ranges::count(entries, old_name, &TablePublication::name) == 0) continue;
+    for (TablePublication alias : std::vector(entries)) {
+      if (alias.name != old_name) continue;
       alias.name = new_name;
-      // An earlier publication of that name can have had another definition.
-      const auto is_equal = [&](const TablePublication& entry) {
-        return encode(entry) == encode(alias);
-      };
-      if (std::ranges::none_of(entries, is_equal)) entries.push_back(std::move(alias));
+      // An earlier publication of that name can have had another definition. The last entry of a
+      // name belongs to its newest holder.
+      std::erase_if(entries,
+                    [&](const TablePublication& entry) { return encode(entry) == encode(alias); });
+      entries.push_back(std::move(alias));
     }
-    if (entries.size() == old_count) continue;
     TRY(write_published_table(transaction, id, version));
   }
   return {};

@@ -69,11 +69,30 @@ Result<TableSelection> select_table(StatementContext& context, const TableVersio
   const TableSchema& table = version.table;
   TableSelection selection;
   std::optional<std::vector<std::uint16_t>> columns;
-  std::vector<TablePublication> publications = version.publications;
-  std::erase_if(publications, [&](const TablePublication& publication) {
-    return std::ranges::count(publication_names, publication.name) == 0;
-  });
+  std::vector<TablePublication> publications;
+  // Each of these has lost its name to a renamed publication, whose entry follows it. They add
+  // their rows, but decide neither the target nor the columns.
+  std::vector<TablePublication> former_publications;
+  for (const TablePublication& publication : version.publications) {
+    if (std::ranges::count(publication_names, publication.name) == 0) continue;
+    const auto former = std::ranges::find(publications, publication.name, &TablePublication::name);
+    if (former == publications.end()) {
+      publications.push_back(publication);
+    } else {
+      former_publications.push_back(std::exchange(*former, publication));
+    }
+  }
   if (publications.empty()) return selection;
+  const auto add_rows = [&](const TablePublication& publication) -> Result<void> {
+    selection.events.bits |= publication.events.bits;
+    if (publication.filter_sql.empty()) {
+      selection.unfiltered_events.bits |= publication.events.bits;
+    } else {
+      selection.filters.emplace_back(publication.events,
+                                     TRY(bind_check(context, table, publication.filter_sql)));
+    }
+    return {};
+  };
   // The publications with the highest target decide the name, the columns and the filters.
   std::ranges::sort(publications, std::greater(),
                     [](const TablePublication& publication) { return publication.target.level; });
@@ -92,13 +111,10 @@ Result<TableSelection> select_table(StatementContext& context, const TableVersio
           table.name);
     }
     columns = std::move(listed);
-    selection.events.bits |= publication.events.bits;
-    if (publication.filter_sql.empty()) {
-      selection.unfiltered_events.bits |= publication.events.bits;
-    } else {
-      selection.filters.emplace_back(publication.events,
-                                     TRY(bind_check(context, table, publication.filter_sql)));
-    }
+    TRY(add_rows(publication));
+  }
+  for (const TablePublication& publication : former_publications) {
+    TRY(add_rows(publication));
   }
   selection.relation_id = target.table_id;
   selection.column_indexes = std::move(*columns);

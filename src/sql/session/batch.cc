@@ -192,9 +192,16 @@ Result<void> Batch::execute_one_shot(std::size_t begin, std::size_t end) {
   sink.begin_withholding();
   TransactionState& state = session_.context.transaction_state;
   state.may_become_interactive = true;
+  // The statements of a discarded execution do not precede those of the next one.
+  const auto restore_statement_flags = [&state, has_statement = state.has_statement,
+                                        has_other_statement = state.has_other_statement] {
+    state.has_statement = has_statement;
+    state.has_other_statement = has_other_statement;
+  };
   Result<void> result = session_.transactions.run_one_shot([&] {
     is_reexecuting_ = std::exchange(has_executed, true);
     if (is_reexecuting_) session_.undo_log.discard_requests();
+    restore_statement_flags();
     Result<void> steps_result = execute_steps(begin, end);
     has_failed_step = !steps_result;
     return steps_result;
@@ -204,6 +211,7 @@ Result<void> Batch::execute_one_shot(std::size_t begin, std::size_t end) {
   state.may_become_interactive = false;
   if (!result && result.error()->code == ErrorCode::kTransactionRollback &&
       state.execution.needs_statement_snapshots) [[unlikely]] {
+    restore_statement_flags();
     return repeat_interactively(begin, end);
   }
   is_reexecuting_ = false;

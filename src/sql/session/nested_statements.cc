@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "sql/catalog/relation_uses.h"
 #include "sql/catalog/temporary_transaction.h"
 #include "sql/context/temporary_objects.h"
 #include "sql/plan/privileges.h"
@@ -54,6 +55,52 @@ bool reads_rows(const Plan& plan) {
          std::ranges::any_of(plan.accesses, [](const RelationAccess& access) {
            return access.command != QueryCommand::kInsert;
          });
+}
+
+// Makes the context use another snapshot, and increments depth, until it is destroyed.
+class SnapshotScope {
+ public:
+  SnapshotScope(SessionContext& context, std::unique_ptr<Transaction> snapshot, int& depth)
+      : context_(context),
+        depth_(++depth),
+        old_catalog_(context.get_catalog()),
+        snapshot_(std::move(snapshot)),
+        temporary_snapshot_(
+            context.temporary_objects
+                ? add_temporary_trees(*snapshot_, context.temporary_objects->get_trees())
+                : nullptr),
+        scope_(context, temporary_snapshot_ ? *temporary_snapshot_ : *snapshot_, *context.catalog) {
+  }
+  SnapshotScope(const SnapshotScope&) = delete;
+  SnapshotScope& operator=(const SnapshotScope&) = delete;
+  ~SnapshotScope() {
+    context_.set_catalog(std::move(old_catalog_));
+    --depth_;
+  }
+
+  // Returns false if the snapshot has the schema version of the transaction.
+  Result<bool> load_newer_catalog() {
+    const ExecutionState& execution = context_.transaction_state.execution;
+    if (snapshot_->get_schema_version() == execution.snapshot_schema_version) return false;
+    TRY(context_.load_catalog(*snapshot_));
+    TRY(check_relation_definitions(context_, *execution.snapshot_catalog));
+    return true;
+  }
+
+ private:
+  SessionContext& context_;
+  int& depth_;
+  std::shared_ptr<const Catalog> old_catalog_;
+  std::unique_ptr<Transaction> snapshot_;
+  std::unique_ptr<Transaction> temporary_snapshot_;
+  ContextScope scope_;
+};
+
+// A cursor that calls a volatile routine counts as a writing statement, but cannot write.
+bool is_fetching_before_first_write(const SessionContext& context) {
+  return context.is_reading_portal && !context.is_one_shot() && !context.used_trees.has_writes() &&
+         context.transaction->get_write_count() == 0 &&
+         context.get_catalog() == context.transaction_state.execution.snapshot_catalog;
 }
 
 }  // namespace
@@ -139,18 +186,14 @@ Result<NestedResult> NestedStatementExecutor::execute_statement(const NestedStat
   const auto pop_frame = push_frame(frame);
   ++depth_;
   const absl::Cleanup leave_level = [this] { --depth_; };
-  // These outlive the cursors of the portal.
-  std::unique_ptr<Transaction> snapshot;
-  std::unique_ptr<Transaction> temporary_snapshot;
-  std::optional<ContextScope> snapshot_scope;
+  // It outlives the cursors of the portal.
+  std::optional<SnapshotScope> snapshot_scope;
   Portal portal;
   std::shared_ptr<CachedPlan> plan = TRY(prepare_portal(statement, portal));
-  snapshot = TRY(open_snapshot_after_lock(plan.get()));
-  if (snapshot) [[unlikely]] {
-    if (context_.temporary_objects)
-      temporary_snapshot = add_temporary_trees(*snapshot, context_.temporary_objects->get_trees());
-    snapshot_scope.emplace(context_, temporary_snapshot ? *temporary_snapshot : *snapshot,
-                           *context_.catalog);
+  if (std::unique_ptr<Transaction> snapshot = TRY(open_snapshot_after_lock(plan.get())))
+      [[unlikely]] {
+    snapshot_scope.emplace(context_, std::move(snapshot), snapshot_depth_);
+    if (TRY(snapshot_scope->load_newer_catalog())) plan = TRY(prepare_portal(statement, portal));
   }
   TRY(start_portal(plan, portal));
   if (statement.columns != nullptr) *statement.columns = portal.columns;
@@ -187,7 +230,8 @@ Result<std::unique_ptr<Transaction>> NestedStatementExecutor::open_snapshot_afte
   if (locks == nullptr || plan == nullptr || !plan->plan->uses_snapshot() || !lacks_own_snapshot())
     return nullptr;
   const ExecutionState& execution = context_.transaction_state.execution;
-  if (!transactions_.renews_snapshot()) {
+  if (snapshot_depth_ == 0 && !transactions_.renews_snapshot() &&
+      !is_fetching_before_first_write(context_)) {
     if (execution.has_new_lock) TRY(transactions_.handle_new_lock());
     return nullptr;
   }
@@ -195,8 +239,6 @@ Result<std::unique_ptr<Transaction>> NestedStatementExecutor::open_snapshot_afte
   if (!execution.has_new_lock && locks->is_unused()) return nullptr;
   const std::unique_ptr<Transaction> transaction =
       TRY(context_.independent_runner->begin({.is_strong = true}));
-  if (transaction->get_schema_version() != execution.snapshot_schema_version)
-    return make_conflict_error("a concurrent schema change");
   return transaction->copy_snapshot();
 }
 

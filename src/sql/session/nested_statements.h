@@ -51,6 +51,8 @@ class NestedStatementExecutor final : public NestedExecutor {
   StatementExecutor& executor_;
   int depth_ = 0;
   int atomic_depth_ = 0;
+  // The number of enclosing statements that use a result of open_snapshot_after_lock.
+  int snapshot_depth_ = 0;
   // That of the outermost nested statement.
   std::uintptr_t stack_address_ = 0;
 };

@@ -89,6 +89,15 @@ TEST_F(ImplicitLockTest, LoopSkipsARowThatItHasDeleted) {
                           "COMMIT"});
 }
 
+TEST_F(ImplicitLockTest, ReexecutedLoopFetchesOneRowAtATime) {
+  waiter_.run_statements({R"(DO $$ DECLARE seat record; BEGIN
+                            FOR seat IN SELECT * FROM seats ORDER BY id FOR UPDATE LOOP
+                              DELETE FROM seats WHERE id <> seat.id;
+                            END LOOP;
+                          END $$)"});
+  EXPECT_THAT(waiter_.execute_query("SELECT id FROM seats"), has_responses("101", "SELECT 1"));
+}
+
 // A volatile routine takes an advisory lock, under a statement that has to keep its snapshot.
 class RoutineLockTest : public SimulatedSessionFixture {
  protected:
@@ -136,10 +145,51 @@ TEST_F(RoutineLockTest, EachFetchSeesThePreviousHolder) {
   EXPECT_THAT(waiter_.execute_query("FETCH counts"), has_responses("1", "FETCH 1"));
 }
 
-// A query that calls a volatile routine directly counts as a write.
-TEST_F(RoutineLockTest, OutdatedReadOfAWritingCursorIsAConflict) {
+TEST_F(RoutineLockTest, CursorThatCallsAVolatileRoutineSeesThePreviousHolder) {
   waiter_.run_statements({"BEGIN", "DECLARE counts CURSOR FOR SELECT lock_and_count() FROM notes"});
+  EXPECT_THAT(execute_after_wait("FETCH counts"), has_responses("1", "FETCH 1"));
+  EXPECT_THAT(waiter_.execute_query("FETCH counts"), has_responses("1", "FETCH 1"));
+  waiter_.run_statements({"COMMIT"});
+}
+
+TEST_F(RoutineLockTest, OutdatedReadOfACursorAfterAWriteIsAConflict) {
+  waiter_.run_statements({"BEGIN", "DECLARE counts CURSOR FOR SELECT lock_and_count() FROM notes",
+                          "INSERT INTO notes VALUES (3)"});
   EXPECT_EQ(execute_after_wait("FETCH counts").back(), "ERROR 40001");
+}
+
+TEST_F(RoutineLockTest, RoutineOfALockHolderSeesTheWritesBeforeTheFetch) {
+  for (const char* policy : {"SET quorate.on_conflict = error", "SET quorate.on_conflict = wait"}) {
+    waiter_.run_statements({policy, "BEGIN", "SELECT pg_advisory_xact_lock(7)",
+                            "DECLARE counts CURSOR FOR SELECT lock_and_count() FROM notes"});
+    EXPECT_THAT(waiter_.execute_query("FETCH counts"), has_responses("0", "FETCH 1"));
+    waiter_.run_statements({"INSERT INTO bookings VALUES (1)"});
+    EXPECT_THAT(waiter_.execute_query("FETCH counts"), has_responses("1", "FETCH 1"));
+    waiter_.run_statements({"ROLLBACK"});
+  }
+}
+
+TEST_F(RoutineLockTest, RoutineUsesTheCatalogOfItsSnapshot) {
+  holder_.run_statements({R"(CREATE FUNCTION lock_and_call() RETURNS bigint LANGUAGE plpgsql
+      AS 'BEGIN PERFORM pg_advisory_xact_lock(7);
+          RETURN (SELECT lock_and_count() FROM notes LIMIT 1); END')"});
+  waiter_.run_statements({"CREATE TEMPORARY TABLE drafts (id int)", "BEGIN READ ONLY",
+                          "DECLARE counts CURSOR FOR SELECT lock_and_call() FROM notes"});
+  holder_.run_statements({"TRUNCATE bookings", "INSERT INTO bookings VALUES (1), (2)"});
+  EXPECT_THAT(execute_after_wait("FETCH counts"), has_responses("3", "FETCH 1"));
+}
+
+TEST_F(RoutineLockTest, OnlyAChangeOfARelationThatWasReadIsAConflict) {
+  for (const char* begin : {"BEGIN READ ONLY", "BEGIN"}) {
+    waiter_.run_statements(
+        {begin, "DECLARE counts CURSOR FOR SELECT lock_and_count() FROM notes, notes others",
+         "FETCH counts"});
+    holder_.run_statements({"CREATE TABLE unrelated (id int)", "DROP TABLE unrelated"});
+    EXPECT_THAT(waiter_.execute_query("FETCH counts"), has_responses("0", "FETCH 1")) << begin;
+    holder_.run_statements({"TRUNCATE bookings"});
+    EXPECT_EQ(waiter_.execute_query("FETCH counts").back(), "ERROR 40001") << begin;
+    waiter_.run_statements({"ROLLBACK"});
+  }
 }
 
 TEST_F(RoutineLockTest, OutdatedReadAfterAWriteIsAConflict) {
