@@ -20,6 +20,7 @@ single transaction, as in a block or for a small table, still rolls back to the 
 ## Cost
 
 Two equal statements without a name that overlap build one index, whereas PostgreSQL builds two.
+If the first is cancelled, it drops that index, and the second gets `40001`: `cancelled_index_build_fails_its_repetition.py` is an expected failure.
 
 ## Test
 
