@@ -1,8 +1,8 @@
 # Journal
 
 Each decision has its problem, the options with their numbers, and what failed. The figures are those of its time;
-[benchmarks](../docs/benchmarks.md) has the current ones. [`bugs/`](bugs) has one file for each bug, named after its effect, and
-[open leads](open-leads.md) lists what is only suspected.
+[benchmarks](../docs/benchmarks.md) has the current ones. [`bugs/`](bugs) has one file for each bug, named after its effect,
+[open bugs](open-bugs.md) lists those without a fix, and [open leads](open-leads.md) what is only suspected.
 
 ## Commit path
 
