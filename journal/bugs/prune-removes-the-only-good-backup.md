@@ -28,7 +28,7 @@ A page file of an unfinished backup that cannot be read is still copied again, w
 
 ## Cost
 
-A file with a permanent read error now fails those commands until it is removed. Pruning also verifies
+A file with a permanent read error failed those commands, which [needed another fix](unreadable-old-file-blocks-backups-and-restores.md). Pruning also verifies
 when the older backups are unfinished or damaged.
 
 ## Test

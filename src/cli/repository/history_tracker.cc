@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "cli/repository/optional_read.h"
 #include "cli/repository/segment_workers.h"
 
 namespace quorate {
@@ -14,8 +15,9 @@ constexpr auto kConfirmationTimeout = std::chrono::minutes(5);
 
 Result<std::optional<LogHeaders>> HistoryTracker::load_headers(const Repository& repository,
                                                                std::uint64_t backup_id) {
-  const std::optional<BackupStart> record =
-      TRY(ignore_damage(repository.read_record<BackupStart>(repository.get_history_path())));
+  const std::optional<BackupStart> record = TRY(read_optional_files(repository, [&] {
+    return repository.read_record<BackupStart>(repository.get_history_path());
+  }));
   if (!record || record->backup_id != backup_id) return std::nullopt;
   return record->archive.last_headers;
 }

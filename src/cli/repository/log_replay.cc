@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "cli/client/interrupt.h"
+#include "cli/repository/optional_read.h"
 #include "protocol/commit_time.h"
 #include "protocol/log_history.h"
 
@@ -140,7 +141,8 @@ Result<std::vector<UnixTime>> read_commit_times(const Repository& repository,
 
 Result<UnixTime> find_last_commit_time(const Repository& repository, const ArchiveState& state) {
   for (std::uint64_t count = state.end.file_count; count > 0; --count) {
-    const auto times = TRY(ignore_damage(read_commit_times(repository, state.volume, count - 1)));
+    const auto times = TRY(read_optional_files(
+        repository, [&] { return read_commit_times(repository, state.volume, count - 1); }));
     if (!times) break;
     if (!times->empty()) return std::ranges::max(*times);
   }

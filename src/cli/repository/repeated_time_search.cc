@@ -3,6 +3,7 @@
 #include "cli/client/interrupt.h"
 #include "cli/repository/clock_step_index.h"
 #include "cli/repository/log_replay.h"
+#include "cli/repository/optional_read.h"
 #include "runtime/hybrid_clock.h"
 
 namespace quorate {
@@ -28,7 +29,8 @@ Result<std::optional<RepeatedTime>> find_repeated_time(const Repository& reposit
   for (std::uint64_t offset = 0; first_number + offset < end_number; ++offset) {
     TRY(client::check_for_interrupt());
     const std::uint64_t number = is_forward ? first_number + offset : end_number - 1 - offset;
-    const auto times = TRY(ignore_damage(read_commit_times(repository, volume, number)));
+    const auto times = TRY(read_optional_files(
+        repository, [&] { return read_commit_times(repository, volume, number); }));
     if (times && times->empty()) continue;
     offset += offset / kSampleRatio;
     // The restore does not need this file, which may have been pruned.

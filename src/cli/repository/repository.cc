@@ -197,31 +197,48 @@ Result<std::optional<ArchiveState>> Repository::find_state() const {
 Result<std::optional<ArchiveState>> Repository::find_newest_state() const {
   std::optional<ArchiveState> newest;
   if (TRY(has_file(get_state_path()))) newest = TRY(read_record<ArchiveState>(get_state_path()));
-  Result<std::optional<ArchiveState>> logged = find_logged_state();
+  const std::optional<ArchiveState> stored = newest;
+  // The state file is written after each log file that it counts.
+  Result<std::optional<ArchiveState>> logged =
+      find_logged_state(stored ? stored->end.file_count : 0);
   if (!logged && !newest) return logged;
   if (const std::optional<ArchiveState> copy =
           TRY(ignore_damage(std::move(logged))).value_or(std::nullopt)) {
     keep_newer_state(newest, *copy);
   }
   const std::vector<BackupNumber> backups = TRY(list_complete_backups());
+  // B13: an unreadable copy is needless if a later backup has one, or if the state file was written
+  // after the time of its backup.
+  Result<void> copy_check;
   for (const BackupNumber backup : backups) {
-    if (const auto end = TRY(ignore_damage(read_record<ArchiveState>(get_end_path(backup))))) {
-      keep_newer_state(newest, *end);
-    } else if (const auto manifest =
-                   TRY(ignore_damage(read_record<BackupManifest>(get_manifest_path(backup))))) {
-      keep_newer_state(newest, manifest->start.archive);
+    const auto end = ignore_damage(read_record<ArchiveState>(get_end_path(backup)));
+    if (end && *end) {
+      keep_newer_state(newest, **end);
+      copy_check = {};
+      continue;
     }
+    const auto manifest = ignore_damage(read_record<BackupManifest>(get_manifest_path(backup)));
+    if (manifest && *manifest) {
+      keep_newer_state(newest, (*manifest)->start.archive);
+      copy_check = {};
+      if (stored && stored->end.complete_time > (*manifest)->consistent_time) continue;
+    }
+    if (!end || !manifest) copy_check = Failure(end ? manifest.error() : end.error());
   }
+  TRY(std::move(copy_check));
   if (newest || backups.empty()) return newest;
   return make_file_error("open", get_state_path(), ENOENT);
 }
 
-Result<std::optional<ArchiveState>> Repository::find_logged_state() const {
+Result<std::optional<ArchiveState>> Repository::find_logged_state(
+    std::uint64_t min_file_number) const {
   for (auto directories = TRY(list_numbers(*storage_, path_ / "log")); !directories.empty();
        directories.pop_back()) {
     const std::vector<std::uint64_t> numbers = TRY(list_numbers(
         *storage_, get_log_file_path(directories.back() * kLogFilesPerDirectory).parent_path()));
-    if (!numbers.empty()) return TRY(read_record<LogFile>(get_log_file_path(numbers.back()))).state;
+    if (numbers.empty()) continue;
+    if (numbers.back() < min_file_number) break;
+    return TRY(read_record<LogFile>(get_log_file_path(numbers.back()))).state;
   }
   return std::nullopt;
 }

@@ -106,7 +106,8 @@ class Repository {
  private:
   [[nodiscard]] Result<void> publish_manifest(RepositoryLock& lock, BackupNumber backup,
                                               const BackupManifest& manifest) const;
-  [[nodiscard]] Result<std::optional<ArchiveState>> find_logged_state() const;
+  [[nodiscard]] Result<std::optional<ArchiveState>> find_logged_state(
+      std::uint64_t min_file_number) const;
 
   std::filesystem::path path_;
   std::shared_ptr<RepositoryStorage> storage_;

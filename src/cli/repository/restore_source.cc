@@ -130,13 +130,15 @@ Result<RestoreSource> select_restore_source(const Repository& repository, Restor
   const BackupManifest& last = source.chain.back().manifest;
   // The backup may have finished since the first read.
   state = TRY(repository.read_state());
-  TRY(add_unrecorded_gap(repository, last.start.archive, state));
+  Result<void> gap_check = add_unrecorded_gap(repository, last.start.archive, state);
   source.end = find_contiguous_end(last.start.archive, state);
   TRY(check_coverage(state, source));
   TRY(set_restore_point(source, 0));
   // A backup's own time stays restorable, or a gap right after it would leave none.
   if (time > last.consistent_time) TRY(check_coverage(state, source));
   if (time) TRY(add_distant_occurrences(source, state, *time));
+  // Such a gap follows the last log file, so it is irrelevant to a restore that ends earlier.
+  if (!time || source.point.file_count >= state.end.file_count) TRY(std::move(gap_check));
   if (const std::size_t count = source.point.occurrences.size(); target.occurrence_number > count) {
     return make_error(ErrorCode::kInvalidParameterValue, "--occurrence is {}, expected one of:{}",
                       target.occurrence_number.value_or(1),

@@ -5,6 +5,7 @@
 
 #include "cli/backup/progress.h"
 #include "cli/repository/archiver.h"
+#include "cli/repository/optional_read.h"
 #include "cli/repository/restore_point.h"
 #include "cli/repository/segment_backup.h"
 #include "cli/repository/segment_workers.h"
@@ -93,8 +94,9 @@ class VolumeBackup {
     BackupStart start{.backup_id = generate_id(),
                       .archive = TRY(wait_for_archive(client_.get_cluster_time(), chosen))};
     TRY(confirm_history(start.archive));
-    const std::optional<BackupStart> interrupted = TRY(
-        ignore_damage(repository_.read_record<BackupStart>(repository_.get_start_path(number))));
+    const std::optional<BackupStart> interrupted = TRY(read_optional_files(repository_, [&] {
+      return repository_.read_record<BackupStart>(repository_.get_start_path(number));
+    }));
     const bool is_full = options_.is_full || number == 1 || (interrupted && !interrupted->since);
     if (!is_full) {
       Result<BackupChain> chain = load_backup_chain(repository_, start.archive.volume, number - 1);
@@ -174,8 +176,9 @@ class VolumeBackup {
   // A gap, a damaged log file or a commit time in the future would make every attempt fail.
   [[nodiscard]] Result<bool> can_resume(const BackupStart& start, const ArchiveState& state) const {
     if (has_gap_since(start.archive, state)) return false;
-    const std::optional<RestorePoint> point =
-        TRY(ignore_damage(find_restore_point(repository_, {.start = start}, state.end, {})));
+    const std::optional<RestorePoint> point = TRY(read_optional_files(repository_, [&] {
+      return find_restore_point(repository_, {.start = start}, state.end, {});
+    }));
     return point && TRY(get_last_commit_time(start, *point)) <
                         get_unix_time() + Duration(kArchiveTimeout).count();
   }

@@ -1,5 +1,6 @@
 #include "cli/repository/prune.h"
 
+#include "cli/repository/log_replay.h"
 #include "tests/cli/repository/repository_fixture.h"
 #include "tests/support/file_damage.h"
 
@@ -57,9 +58,40 @@ TEST_F(PruneTest, VerifiesTheRemainingBackupIfOlderManifestsAreUnreadable) {
 // Reading a directory fails with EISDIR.
 TEST_F(PruneTest, FailedReadOfAStateCopyIsNoAbsence) {
   create_directory(repository_.get_end_path(4));
-  const Result<std::optional<ArchiveState>> state = repository_.find_newest_state();
-  ASSERT_FALSE(state);
-  EXPECT_EQ(state.error()->code, ErrorCode::kIoError);
+  ArchiveState old_state = repository_.read_state().value();
+  old_state.end.complete_time = 399;
+  const std::unique_ptr<RepositoryLock> lock = repository_.lock_backups().value();
+  ASSERT_TRUE(is_success(write_record(*lock, repository_.get_state_path(), old_state)));
+  for (const bool has_state_file : {true, false}) {
+    if (!has_state_file) remove(repository_.get_state_path());
+    const Result<std::optional<ArchiveState>> state = repository_.find_newest_state();
+    ASSERT_FALSE(state);
+    EXPECT_EQ(state.error()->code, ErrorCode::kIoError);
+  }
+}
+
+TEST_F(PruneTest, UnreadableOlderCopiesOfTheStateAreNeedless) {
+  const ArchiveState expected_state = repository_.read_state().value();
+  for (const std::filesystem::path& path :
+       {repository_.get_end_path(1), repository_.get_end_path(4),
+        repository_.get_log_file_path(expected_state.end.file_count - 1)}) {
+    remove(path);
+    create_directory(path);
+    const Result<std::optional<ArchiveState>> state = repository_.find_newest_state();
+    ASSERT_TRUE(state) << path;
+    EXPECT_EQ(state->value_or(ArchiveState()).end, expected_state.end);
+  }
+}
+
+TEST_F(PruneTest, UnreadableLogFileFailsOnlyTheRestoresThatNeedIt) {
+  const ArchiveState state = repository_.read_state().value();
+  const std::filesystem::path path = repository_.get_log_file_path(0);
+  remove(path);
+  create_directory(path);
+  EXPECT_EQ(describe_restore(460), "backups 3-4, entries 4 0 0");
+  EXPECT_THAT(describe_restore(160), testing::HasSubstr(path.native()));
+  EXPECT_TRUE(
+      find_last_commit_time(repository_, {.volume = state.volume, .end = {.file_count = 1}}));
 }
 
 TEST_F(PruneTest, RefusesDuringABackup) {
