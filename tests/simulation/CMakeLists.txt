@@ -24,7 +24,7 @@ add_test(NAME Simulator.QuickSeeds COMMAND quorate_simulator --seeds 200 --jobs 
 add_test(NAME Simulator.SqlSeeds COMMAND quorate_simulator --sql --seeds 40 --jobs 2)
 add_test(NAME Simulator.LockSeeds COMMAND quorate_simulator --locks --seeds 40 --jobs 2)
 add_test(NAME Simulator.MixedSeeds COMMAND quorate_simulator --mixed --seeds 40 --jobs 2)
-add_test(NAME Simulator.FeedSeeds COMMAND quorate_simulator --feed --seeds 60 --jobs 2)
+add_test(NAME Simulator.FeedSeeds COMMAND quorate_simulator --feed --seeds 120 --jobs 2)
 add_test(NAME Simulator.ChainSeeds COMMAND quorate_simulator --chains --seeds 40 --jobs 2)
 add_test(NAME Simulator.WaitSeeds COMMAND quorate_simulator --waits --seeds 40 --jobs 2)
 # COST starts them early, because they are the longest tests under the sanitizers.

@@ -7,6 +7,7 @@
 
 #include "tests/simulation/sql/sql_writer.h"
 #include "tests/simulation/workload/version_order.h"
+#include "tests/support/pgoutput_decoder.h"
 #include "txn/feed/feed_batches.h"
 #include "types/formats/lsn_format.h"
 
@@ -18,6 +19,9 @@ constexpr Duration kPhaseTimeout = 300s;
 constexpr const char* kExpectedErrors = "40001 57P03 08007 72000 55006 42710";
 // Schema changes add and drop it, which the feed does not show.
 constexpr std::string_view kIgnoredColumn = "extra";
+// Migrations create and drop these within one transaction. No publication includes them.
+constexpr auto kTransientTables =
+    std::to_array<std::string_view>({"old_items", "old_children", "old_notes"});
 // Values of these move between rows, so their uniqueness depends on the order of transactions.
 constexpr auto kUniqueColumns = std::to_array<std::pair<const char*, const char*>>(
     {{"parents", "code"}, {"events", "id"}, {"items", "id"}});
@@ -45,7 +49,7 @@ std::map<std::string, std::string> parse_row(const std::string& text) {
 }  // namespace
 
 FeedChecker::FeedChecker(SimulatedCluster& cluster, Random random)
-    : cluster_(cluster), random_(random) {
+    : cluster_(cluster), random_(random), uses_pgoutput_(random.fork().draw_bool()) {
   for (std::size_t count = random_.draw_size(1, 3); count > 0; --count) {
     consumers_.push_back({.slot_name = fmt::format("slot_{}", count)});
   }
@@ -125,8 +129,8 @@ Result<void> FeedChecker::copy_tables(Consumer& consumer, TestSession& session) 
   }
   TRY(query_rows(session, "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ"));
   const Transcript slot = TRY(query_rows(
-      session, fmt::format("CREATE_REPLICATION_SLOT {} LOGICAL test_decoding (SNAPSHOT 'use')",
-                           consumer.slot_name)));
+      session, fmt::format("CREATE_REPLICATION_SLOT {} LOGICAL {} (SNAPSHOT 'use')",
+                           consumer.slot_name, uses_pgoutput_ ? "pgoutput" : "test_decoding")));
   const std::vector<std::string> fields = absl::StrSplit(slot.at(0), '|');
   consumer.confirmed_lsn = consumer.applied_lsn = TRY(parse_lsn(fields.at(1)));
   consumer.tables = TRY(read_tables(session));
@@ -153,14 +157,21 @@ Result<FeedChecker::Tables> FeedChecker::read_tables(TestSession& session) const
 Result<void> FeedChecker::apply_changes(Consumer& consumer, TestSession& session,
                                         std::optional<std::size_t> max_row_count) {
   const Transcript lines = TRY(query_rows(
-      session, fmt::format("SELECT lsn, data FROM pg_logical_slot_peek_changes('{}', NULL, {})",
-                           consumer.slot_name, max_row_count.value_or(0))));
+      session,
+      fmt::format(
+          "SELECT lsn, data FROM pg_logical_slot_peek_{}changes('{}', NULL, {}{})",
+          uses_pgoutput_ ? "binary_" : "", consumer.slot_name, max_row_count.value_or(0),
+          uses_pgoutput_ ? ", 'proto_version', '1', 'publication_names', 'everything'" : "")));
+  PgoutputDecoder decoder;
   std::vector<std::string> changes;
   for (const std::string& line : lines) {
     const std::pair<std::string, std::string> fields =
         absl::StrSplit(line, absl::MaxSplits('|', 1));
-    changes.push_back(fields.second);
-    if (!fields.second.starts_with("COMMIT")) continue;
+    const std::optional<std::string> change =
+        uses_pgoutput_ ? decoder.decode_message(fields.second) : fields.second;
+    if (!change) continue;
+    changes.push_back(*change);
+    if (!change->starts_with("COMMIT")) continue;
     const std::uint64_t lsn = TRY(parse_lsn(fields.first));
     CHECK(lsn > consumer.confirmed_lsn, "{} repeats the confirmed LSN {}", consumer.slot_name, lsn);
     CHECK(transactions_.try_emplace(lsn, changes).first->second == changes,
@@ -182,7 +193,7 @@ Result<void> FeedChecker::apply_changes(Consumer& consumer, TestSession& session
   return {};
 }
 
-void FeedChecker::apply_change(Tables& tables, const std::string& change) {
+void FeedChecker::apply_change(Tables& tables, const std::string& change) const {
   static const RE2 kChange(R"(table (.*?): (\w+):(?: old-key:(.*) new-tuple:)?(.*))");
   std::string names;
   std::string event;
@@ -191,8 +202,8 @@ void FeedChecker::apply_change(Tables& tables, const std::string& change) {
   CHECK(RE2::FullMatch(change, kChange, &names, &event, &old_row, &row), "{}", change);
   for (const absl::string_view qualified_name : absl::StrSplit(names, ", ")) {
     const std::string name(qualified_name.substr(qualified_name.find('.') + 1));
-    // test_decoding also shows the tables that the workload creates, which are not copied.
-    if (!tables.contains(name)) continue;
+    if (!uses_pgoutput_ && std::ranges::count(kTransientTables, name) > 0) continue;
+    CHECK(tables.contains(name), "the feed has a change of the unexpected table {}", name);
     std::multiset<TableRow>& rows = tables.at(name);
     if (event == "TRUNCATE") {
       rows.clear();

@@ -58,10 +58,13 @@ class FeedChecker {
   // Without a max_row_count, reads to the end of the feed.
   Result<void> apply_changes(Consumer& consumer, TestSession& session,
                              std::optional<std::size_t> max_row_count);
-  static void apply_change(Tables& tables, const std::string& change);
+  void apply_change(Tables& tables, const std::string& change) const;
 
   SimulatedCluster& cluster_;
   Random random_;
+  // Of all consumers. A slot of test_decoding records every table, so only the runs with pgoutput
+  // check that the publication starts the recording.
+  bool uses_pgoutput_;
   std::vector<std::string> table_names_;
   std::deque<Consumer> consumers_;
   // The changes of each transaction, by its end.
