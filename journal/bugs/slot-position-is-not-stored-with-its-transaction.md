@@ -42,5 +42,7 @@ One more page in such a commit, and one more read for each slot. Release 0.4.0 i
 An independent model tester found two more cases. A `pg_replication_slot_advance` at the start of a pipeline counted as a whole transaction, and
 was stored at once. It now waits for the commit (`tests/regressions/pipelined_slot_advance_survives_failed_transaction.py`).
 
-A cursor over a slot's changes survives a `ROLLBACK TO` that resets the position, so those changes repeat. Keeping the position for every cursor would lose the
-changes of one that the rollback closes. `tests/known_issues/cursor_over_slot_repeats_changes_after_savepoint.py` is an expected failure.
+A cursor over a slot's changes survived a `ROLLBACK TO` that reset the position, so those changes repeated. Keeping the position for every cursor would lose the
+changes of one that the rollback closes. So each fetch records what it has consumed, and a rollback keeps that only for a cursor that can still return rows. If those
+follow discarded changes, the cursor fails instead. Tests: `tests/regressions/cursor_over_slot_repeats_changes_after_savepoint.py`,
+`ChangeFeedTest.OnlyAnUnfinishedCursorKeepsItsChangesAtARollback` and `CursorBehindDiscardedChangesFails`.

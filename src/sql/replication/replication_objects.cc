@@ -48,14 +48,18 @@ Result<Lsn> flush_changes(SessionContext& context) {
 
 Result<void> create_logical_slot(StatementContext& statement_context, Arguments arguments,
                                  const RowAppender& append_row) {
-  SessionContext& context = *TRY(begin_slot_function(statement_context));
+  auto& context = static_cast<SessionContext&>(statement_context);
+  TRY(check_replication_privilege(context));
   if (arguments.size() > 3 && arguments[3].get_bool())
     return make_error(ErrorCode::kFeatureNotSupported, "two-phase decoding is not supported");
-  const CreatedSlot slot =
-      TRY(create_slot(context, {.name = get_name(arguments[0]),
-                                .plugin_name = get_name(arguments[1]),
-                                .is_temporary = arguments.size() > 2 && arguments[2].get_bool()}));
-  return append_row({arguments[0], make_value(slot.consistent_lsn)});
+  const ReplicationSlot slot{.name = get_name(arguments[0]),
+                             .plugin_name = get_name(arguments[1]),
+                             .is_temporary = arguments.size() > 2 && arguments[2].get_bool()};
+  if (context.is_one_shot() && context.transaction_state.may_become_interactive)
+    TRY(prepare_slot_creation(context, slot));
+  TRY(begin_slot_function(context));
+  const CreatedSlot created = TRY(create_slot(context, slot));
+  return append_row({arguments[0], make_value(created.consistent_lsn)});
 }
 
 Result<Value> drop_named_slot(StatementContext& context, Arguments arguments) {

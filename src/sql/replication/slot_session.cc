@@ -83,6 +83,17 @@ Result<std::vector<ObjectId>> list_published_versions(SessionContext& context,
   return ids;
 }
 
+// A creation that is certain to fail must not start the recording, which is a schema change.
+Result<void> check_new_slot(SessionContext& context, const ReplicationSlot& slot) {
+  TRY(check_slot_name(slot.name));
+  TRY(check_plugin_name(slot.plugin_name));
+  if (!needs_full_recording(slot)) return {};
+  const std::unique_ptr<Transaction> snapshot = TRY(context.independent_runner->begin(kStrong));
+  if (!TRY(find_slot(*snapshot, slot.name))) return {};
+  return make_error(ErrorCode::kDuplicateObject, R"(replication slot "{}" already exists)",
+                    slot.name);
+}
+
 // Returns nullopt if the snapshot has become outdated, as by another batch.
 Result<std::optional<CreatedSlot>> try_create_slot(SessionContext& context,
                                                    std::unique_ptr<Transaction> snapshot,
@@ -143,9 +154,17 @@ Result<void> check_replication_privilege(const SessionContext& context) {
                     "permission denied: replication requires a superuser or a REPLICATION role");
 }
 
+Result<void> prepare_slot_creation(SessionContext& context, const ReplicationSlot& slot) {
+  // The repetition reports an invalid slot.
+  if (!needs_full_recording(slot) || !check_new_slot(context, slot)) return {};
+  get_slot_session(context, *TRY(context.independent_runner->begin({}))).may_have_unused_recording =
+      true;
+  TRY(start_full_recording(context));
+  return {};
+}
+
 Result<CreatedSlot> create_slot(SessionContext& context, ReplicationSlot slot) {
-  TRY(check_slot_name(slot.name));
-  TRY(check_plugin_name(slot.plugin_name));
+  TRY(check_new_slot(context, slot));
   const bool starts_recording = needs_full_recording(slot);
   Result<CreatedSlot> created = retry_slot_creation(context, std::move(slot));
   if (!created && starts_recording) end_unused_full_recording(context);
@@ -165,7 +184,7 @@ Result<void> drop_slot(SessionContext& context, const std::string& name, bool wa
       end_unused_full_recording(context);
     } else if (result) {
       // That schema change would fail a transaction that has copied the slot's last changes.
-      context.slot_session->has_dropped_slot = true;
+      context.slot_session->may_have_unused_recording = true;
     }
     if (result || !waits || result.error()->code != ErrorCode::kObjectInUse) return result;
   }
@@ -223,6 +242,28 @@ Result<void> SlotLease::release_slot(Lsn confirmed_lsn) const {
       });
 }
 
+SlotPositions::SlotPositions(const SessionContext& context) {
+  if (!context.slot_session) return;
+  for (const auto& [name, cursor] : context.slot_session->cursors) {
+    lsns_.emplace(name, cursor.lsn);
+  }
+}
+
+Lsn SlotPositions::get_lsn(const SlotCursor& cursor) const {
+  const ReplicationSlot& slot = cursor.lease.get_slot();
+  const auto entry = lsns_.find(slot.name);
+  return std::max(slot.confirmed_lsn, entry == lsns_.end() ? Lsn{0} : entry->second);
+}
+
+void SlotPositions::record_portal_fetch(SessionContext& context,
+                                        std::uint64_t creation_index) const {
+  if (!context.slot_session) return;
+  for (auto& [name, cursor] : context.slot_session->cursors) {
+    if (const Lsn lsn = get_lsn(cursor); lsn < cursor.lsn)
+      cursor.portal_consumptions.push_back({creation_index, lsn, cursor.lsn});
+  }
+}
+
 Result<void> use_slot_cursor(SessionContext& context, const std::string& name,
                              absl::FunctionRef<Result<void>(SlotCursor&)> function) {
   if (context.slot_session) {
@@ -230,7 +271,7 @@ Result<void> use_slot_cursor(SessionContext& context, const std::string& name,
     if (const auto entry = cursors.find(name); entry != cursors.end())
       return function(entry->second);
   }
-  SlotCursor cursor{TRY(SlotLease::acquire_slot(context, name))};
+  SlotCursor cursor{.lease = TRY(SlotLease::acquire_slot(context, name))};
   cursor.lsn = cursor.lease.get_slot().confirmed_lsn;
   Result<void> result = function(cursor);
   if (cursor.lsn != cursor.lease.get_slot().confirmed_lsn) {
@@ -276,7 +317,7 @@ void close_slot_cursors(SessionContext& context, bool stores_positions) {
                                     "position could not be stored: {}",
                                     name, result.error()->message));
   }
-  if (std::exchange(context.slot_session->has_dropped_slot, false))
+  if (std::exchange(context.slot_session->may_have_unused_recording, false))
     end_unused_full_recording(context);
 }
 

@@ -9,6 +9,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "sql/context/session_context.h"
 #include "txn/feed/replication_slots.h"
@@ -23,6 +24,10 @@ struct CreatedSlot {
   // Has exactly the changes up to consistent_lsn.
   std::shared_ptr<const OpenSnapshot> snapshot;
 };
+
+// Call in an execution that will be repeated to create slot. Makes the schema change that the
+// creation needs, so that it precedes the snapshot of the repetition.
+Result<void> prepare_slot_creation(SessionContext& context, const ReplicationSlot& slot);
 
 // Takes the name, plugin_name and is_temporary of slot.
 Result<CreatedSlot> create_slot(SessionContext& context, ReplicationSlot slot);
@@ -57,6 +62,13 @@ class SlotLease {
   ReplicationSlot slot_;
 };
 
+// The changes that one fetch has consumed. Its portal can return them in later fetches.
+struct PortalConsumption {
+  std::uint64_t portal_creation_index = 0;
+  Lsn begin_lsn = 0;
+  Lsn end_lsn = 0;
+};
+
 // A slot that SQL functions of the open transaction use.
 struct SlotCursor {
   SlotLease lease;
@@ -65,6 +77,25 @@ struct SlotCursor {
   Lsn lsn = 0;
   // The commit of the transaction includes lsn.
   bool is_in_commit = false;
+  // In chronological order.
+  std::vector<PortalConsumption> portal_consumptions;
+};
+
+// The positions of a session's slot cursors at one time.
+class SlotPositions {
+ public:
+  SlotPositions() = default;
+  explicit SlotPositions(const SessionContext& context);
+
+  // For a cursor that was opened later, returns its initial position.
+  [[nodiscard]] Lsn get_lsn(const SlotCursor& cursor) const;
+
+  // Attributes each later move of a cursor to a fetch from the portal with that creation_index.
+  void record_portal_fetch(SessionContext& context, std::uint64_t creation_index) const;
+
+ private:
+  // By slot name.
+  std::map<std::string, Lsn> lsns_;
 };
 
 class SlotSession {
@@ -75,8 +106,9 @@ class SlotSession {
   const FeedState::OwnerToken token;
   // By slot name.
   std::map<std::string, SlotCursor> cursors;
-  // The open transaction has dropped a slot, so its end calls end_unused_full_recording.
-  bool has_dropped_slot = false;
+  // The open transaction has dropped or prepared a slot, so its end calls
+  // end_unused_full_recording.
+  bool may_have_unused_recording = false;
 };
 
 // Calls function with the cursor of the slot. If the cursor has moved, the session owns the slot

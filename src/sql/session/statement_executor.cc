@@ -11,6 +11,7 @@
 #include "sql/plan/privileges.h"
 #include "sql/plan_cache/plan_properties.h"
 #include "sql/replication/published_names.h"
+#include "sql/replication/slot_session.h"
 
 namespace quorate {
 namespace {
@@ -224,7 +225,9 @@ Result<void> StatementExecutor::read_at_snapshot(Portal& portal, const PortalSna
                            snapshot.catalog ? *snapshot.catalog : *context_.catalog);
   transaction.limit_visible_writes(snapshot.write_count);
   context_.is_reading_portal = true;
+  const SlotPositions slot_positions(context_);
   Result<void> result = read();
+  slot_positions.record_portal_fetch(context_, portal.creation_index);
   context_.is_reading_portal = false;
   transaction.limit_visible_writes(std::nullopt);
   // The portal can survive the ROLLBACK TO that follows.

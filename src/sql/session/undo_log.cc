@@ -148,25 +148,48 @@ struct NotificationEntry {
   std::size_t change_count = 0;
 };
 
-// The changes that a slot has returned since are discarded with the writes that copied them.
-struct SlotEntry {
-  void save_state(SessionParts parts) {
-    lsns.clear();
-    if (!parts.context.slot_session) return;
-    for (const auto& [name, cursor] : parts.context.slot_session->cursors) {
-      lsns.emplace(name, cursor.lsn);
-    }
+// Returns null unless the portal with creation_index can still return rows.
+Portal* find_running_portal(PortalSet& portals, std::uint64_t creation_index) {
+  std::vector<CursorDescription> cursors = portals.list_cursors();
+  cursors.emplace_back();  // The unnamed portal.
+  for (const CursorDescription& cursor : cursors) {
+    const Result<std::shared_ptr<Portal>> portal = portals.get_portal(cursor.name);
+    if (portal && (*portal)->creation_index == creation_index && (*portal)->rows.is_running())
+      return portal->get();
   }
+  return nullptr;
+}
+
+// The changes that a slot has returned since are discarded with the writes that copied them. Those
+// of a portal that survives the rollback stay consumed, because it still returns them.
+struct SlotEntry {
+  void save_state(SessionParts parts) { positions = SlotPositions(parts.context); }
   void roll_back(SessionParts parts) const {
     if (!parts.context.slot_session) return;
-    for (auto& [name, cursor] : parts.context.slot_session->cursors) {
-      const auto saved = lsns.find(name);
-      cursor.lsn = std::max(cursor.lease.get_slot().confirmed_lsn,
-                            saved == lsns.end() ? Lsn{0} : saved->second);
+    while (Portal* const portal = restore_positions(parts)) {
+      portal->rows.close_with_error(
+          make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                     "portal cannot be run, because its replication slot was rolled back")
+              .value());
     }
   }
 
-  std::map<std::string, Lsn> lsns;
+  // Stops at, and returns, a portal whose changes follow discarded ones. No position fits both.
+  [[nodiscard]] Portal* restore_positions(SessionParts parts) const {
+    for (auto& [name, cursor] : parts.context.slot_session->cursors) {
+      cursor.lsn = positions.get_lsn(cursor);
+      for (const auto& [creation_index, begin_lsn, end_lsn] : cursor.portal_consumptions) {
+        if (begin_lsn < cursor.lsn) continue;
+        Portal* const portal = find_running_portal(parts.portals, creation_index);
+        if (portal == nullptr) continue;
+        if (begin_lsn > cursor.lsn) return portal;
+        cursor.lsn = end_lsn;
+      }
+    }
+    return nullptr;
+  }
+
+  SlotPositions positions;
 };
 
 // As in PostgreSQL, a rollback restores neither sequences nor the random generator. It only

@@ -1,5 +1,6 @@
 #include "tests/sql/session/session_fixture.h"
 #include "tests/support/engine/test_volume.h"
+#include "tests/support/pgoutput_decoder.h"
 
 namespace quorate {
 namespace {
@@ -166,7 +167,65 @@ TEST_F(ChangeFeedTest, OnlyPublishedTablesAndEventsAreRecorded) {
   EXPECT_EQ(session_.select_rows("SELECT pg_current_wal_lsn()"), lsn);
   session_.run_statements(
       "CREATE PUBLICATION p FOR ALL TABLES; CREATE TABLE new AS SELECT 1 AS id");
-  EXPECT_THAT(peek_message_types("p"), has_responses("BRIC"));
+  PgoutputDecoder decoder;
+  Transcript changes;
+  for (const std::string& message : peer_.select_rows(
+           "SELECT data FROM pg_logical_slot_get_binary_changes('binary', NULL, NULL, "
+           "'proto_version', '1', 'publication_names', 'p')")) {
+    if (const auto change = decoder.decode_message(message)) changes.push_back(*change);
+  }
+  EXPECT_THAT(changes, has_responses("BEGIN", "table public.new: INSERT: id[23]:'1'", "COMMIT"));
+}
+
+TEST_F(ChangeFeedTest, FirstTestDecodingSlotDoesNotFailItsImplicitTransaction) {
+  session_.run_statements("CREATE TABLE audit (line text)");
+  const std::string call = "pg_create_logical_replication_slot('slot', 'test_decoding')";
+  for (const std::string& sql :
+       {"INSERT INTO audit SELECT slot_name FROM " + call,
+        "SELECT " + call + "; INSERT INTO audit VALUES ('slot')",
+        "DO $$ BEGIN PERFORM " + call + "; INSERT INTO audit VALUES ('slot'); END $$"}) {
+    session_.run_statements("SELECT pg_drop_replication_slot('slot')");
+    EXPECT_THAT(session_.execute_query(sql).back(), testing::Not(testing::StartsWith("ERROR")))
+        << sql;
+    EXPECT_THAT(get_changes(),
+                has_responses("BEGIN", "table public.audit: INSERT: line[text]:'slot'", "COMMIT"));
+  }
+}
+
+TEST_F(ChangeFeedTest, DuplicateSlotNameFailsNoOtherTransaction) {
+  session_.run_statements("SELECT pg_drop_replication_slot('slot')");
+  session_.run_statements("SELECT pg_create_logical_replication_slot('binary', 'pgoutput')");
+  session_.run_statements("CREATE TABLE audit (line text)");
+  peer_.run_statements("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO audit VALUES ('')");
+  EXPECT_EQ(
+      session_.execute_query("SELECT pg_create_logical_replication_slot('binary', 'test_decoding')")
+          .back(),
+      "ERROR 42710");
+  EXPECT_THAT(peer_.execute_query("COMMIT"), has_responses("COMMIT"));
+}
+
+TEST_F(ChangeFeedTest, OnlyAnUnfinishedCursorKeepsItsChangesAtARollback) {
+  session_.run_statements("INSERT INTO t VALUES (1)");
+  for (const auto& [fetch, remaining_count] :
+       {std::pair("FETCH ALL c", 3), {"FETCH c; CLOSE c", 3}, {"FETCH c", 0}}) {
+    session_.run_statements(fmt::format("BEGIN; DECLARE c CURSOR FOR {}", kGetChanges));
+    session_.run_statements(fmt::format("SAVEPOINT s; {}; ROLLBACK TO s; COMMIT", fetch));
+    EXPECT_THAT(
+        peer_.select_rows("SELECT count(*) FROM pg_logical_slot_peek_changes('slot', NULL, NULL)"),
+        has_responses(std::to_string(remaining_count)))
+        << fetch;
+  }
+}
+
+TEST_F(ChangeFeedTest, CursorBehindDiscardedChangesFails) {
+  session_.run_statements("INSERT INTO t VALUES (1)");
+  session_.run_statements("INSERT INTO t VALUES (2)");
+  session_.run_statements(fmt::format("BEGIN; DECLARE c CURSOR FOR {}; SAVEPOINT s", kGetChanges));
+  session_.run_statements("SELECT FROM pg_logical_slot_get_changes('slot', NULL, 1)");
+  session_.run_statements("FETCH c; ROLLBACK TO s");
+  EXPECT_EQ(session_.execute_query("FETCH c").back(), "ERROR 55000");
+  session_.run_statements("ROLLBACK TO s; COMMIT");
+  EXPECT_EQ(get_changes().size(), 6);
 }
 
 TEST_F(ChangeFeedTest, TestDecodingShowsEveryTableAndEvent) {
