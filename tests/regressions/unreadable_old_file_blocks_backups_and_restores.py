@@ -1,6 +1,6 @@
 """BAK10: a bad sector in a repository file that nothing needs stops backups and restores.
 
-strace makes each read of one file fail with EIO, as a latent sector error does. In the `end` file
+A preloaded library fails each read of one file with EIO, as a bad sector does. In the `end` file
 of an obsolete backup, that fails `backup --full` and stalls a new archiver. In a log file
 before the newest full backup, it fails a restore to a later time. --control damages the contents of
 the same files instead.
@@ -14,9 +14,29 @@ from typing import Any
 from harness import BugFound, run_reproduction, start_cluster
 from support.repository import start_archiver
 
+LIBRARY_SOURCE = """
+#include <errno.h>
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t read(int descriptor, void* buffer, size_t size) {
+  struct stat file, bad_file;
+  if (fstat(descriptor, &file) != 0 || stat(getenv("BAD_FILE"), &bad_file) != 0 ||
+      file.st_dev != bad_file.st_dev || file.st_ino != bad_file.st_ino) {
+    return syscall(SYS_read, descriptor, buffer, size);
+  }
+  errno = EIO;
+  return -1;
+}
+"""
+
 
 def reproduce_bug(options: argparse.Namespace) -> None:
     repository = options.scratch_directory / "repository"
+    library = options.scratch_directory / "fault.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=LIBRARY_SOURCE,
+                   text=True, check=True)
     failures = []
 
     def run_with_bad_file(path: Path, *arguments: Any) -> None:
@@ -26,8 +46,7 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         if options.control:
             path.write_bytes(bytes(path.stat().st_size))
         else:
-            command = ["strace", "-f", "-qq", "-o", "/dev/null", "-P", path, "-e",
-                       "trace=read,pread64", "-e", "inject=read,pread64:error=EIO", *command]
+            command = ["env", f"LD_PRELOAD={library}", f"BAD_FILE={path}", *command]
         result = subprocess.run(command, capture_output=True, text=True)
         print(result.stderr)
         if "is stalled" in result.stderr if is_archiver else result.returncode:
