@@ -98,7 +98,8 @@ class SnapshotScope {
 
 // A cursor that calls a volatile routine counts as a writing statement, but cannot write.
 bool is_fetching_before_first_write(const SessionContext& context) {
-  return context.is_reading_portal && !context.is_one_shot() && !context.used_trees.has_writes() &&
+  return context.settings.get_isolation() == IsolationLevel::kReadCommitted &&
+         context.is_reading_portal && !context.is_one_shot() && !context.used_trees.has_writes() &&
          context.transaction->get_write_count() == 0 &&
          context.get_catalog() == context.transaction_state.execution.snapshot_catalog;
 }
@@ -217,22 +218,24 @@ Result<NestedResult> NestedStatementExecutor::execute_statement(const NestedStat
 bool NestedStatementExecutor::lacks_own_snapshot() const {
   const StatementFrame& frame = *context_.statement;
   return frame.access_limit == TableAccess::kRead &&
-         frame.caller->nested_access == TableAccess::kFull &&
-         context_.settings.get_isolation() == IsolationLevel::kReadCommitted;
+         frame.caller->nested_access == TableAccess::kFull;
 }
 
-// The enclosing statement keeps its snapshot. Before its first write, the transaction needs only
-// committed data, which another snapshot can provide. After it, handle_new_lock validates the
-// reads.
+// The enclosing statement keeps its snapshot. Before its first write, a READ COMMITTED transaction
+// needs only committed data, which another snapshot can provide. Otherwise, handle_new_lock
+// validates the reads.
 Result<std::unique_ptr<Transaction>> NestedStatementExecutor::open_snapshot_after_lock(
     const CachedPlan* plan) {
   const SessionLocks* const locks = context_.find_locks();
   if (locks == nullptr || plan == nullptr || !plan->plan->uses_snapshot() || !lacks_own_snapshot())
     return nullptr;
-  const ExecutionState& execution = context_.transaction_state.execution;
+  ExecutionState& execution = context_.transaction_state.execution;
   if (snapshot_depth_ == 0 && !transactions_.renews_snapshot() &&
       !is_fetching_before_first_write(context_)) {
-    if (execution.has_new_lock) TRY(transactions_.handle_new_lock());
+    if (!execution.has_new_lock) return nullptr;
+    // Keeps handle_new_lock from replacing the snapshot under the enclosing statement.
+    execution.has_read_tables = true;
+    TRY(transactions_.handle_new_lock());
     return nullptr;
   }
   // The snapshot of a cursor can also precede a lock of an earlier statement.

@@ -32,8 +32,8 @@ class NestedStatementExecutor final : public NestedExecutor {
   [[nodiscard]] TableAccess get_nested_access() const;
   // Counts towards is_atomic until the result is destroyed.
   auto enter_atomic_scope(bool is_atomic = true);
-  // Returns whether the current statement has TableAccess::kRead, although PostgreSQL would give it
-  // a new snapshot: it belongs to a volatile routine under READ COMMITTED.
+  // Returns whether the current statement has TableAccess::kRead, although it belongs to a
+  // volatile routine.
   [[nodiscard]] bool lacks_own_snapshot() const;
   // Returns a snapshot for the current statement that includes the commits of the previous holders
   // of the session's locks, or null if that of the transaction serves.

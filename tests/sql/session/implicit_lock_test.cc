@@ -192,6 +192,20 @@ TEST_F(RoutineLockTest, OnlyAChangeOfARelationThatWasReadIsAConflict) {
   }
 }
 
+TEST_F(RoutineLockTest, OutdatedReadUnderRepeatableReadCannotCommit) {
+  for (const char* query : {"SELECT call_stably()", "FETCH counts"}) {
+    waiter_.run_statements({"BEGIN ISOLATION LEVEL REPEATABLE READ",
+                            "DECLARE counts CURSOR FOR SELECT lock_and_count()"});
+    execute_after_wait(query);
+    waiter_.execute_query("INSERT INTO notes VALUES (3)");
+    waiter_.execute_query("COMMIT");
+    EXPECT_THAT(holder_.execute_query("DELETE FROM notes WHERE id = 3"), has_responses("DELETE 0"))
+        << query;
+  }
+  waiter_.run_statements({"BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT call_stably()",
+                          "INSERT INTO notes VALUES (3)", "COMMIT"});
+}
+
 TEST_F(RoutineLockTest, OutdatedReadAfterAWriteIsAConflict) {
   waiter_.run_statements({"BEGIN", "INSERT INTO notes VALUES (3)"});
   EXPECT_EQ(execute_after_wait("SELECT call_stably()").back(), "ERROR 40001");
