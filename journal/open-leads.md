@@ -65,11 +65,13 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 
 - A table lock fails its open readers only when its holder ends. A `READ COMMITTED` reader that commits before the holder's rollback, or beside
   DDL that is rolled back, can form a cycle with that holder's reads. Rule B of the design review, a counter at the request, would close that.
-- Under `READ COMMITTED` with replay, a write's positive row count can be outdated, and a rollback reports nothing.
+- A `READ COMMITTED` block of over 1 s that reads a hot row after a write lost all of 8 attempts on different connections. Release 0.4.0 commits it.
+- `WITH HOLD` is computed before deferred triggers, `TRUNCATE` succeeds under the session's own open cursor, and a `CYCLE` sequence's key takes no lock with waiting. Each was seen once.
+- With 9,000 sessions that read old snapshots at once, half got `57P03` on a healthy cluster. That was seen once.
 - After a write under `READ COMMITTED`, `COPY FROM` and a `STABLE` function's queries do not compare the kept catalog with the newest.
 - A backfill after `ALTER DOMAIN ... SET DEFAULT` misses a concurrent insert under `REPEATABLE READ`.
 - A restart of a sequence misses an open insert of a value that its client had fetched before, unless a default, trigger or lock ties the table to it.
-- The bodies of temporary functions, prepared statements and custom settings count towards no memory limit.
+- The bodies of temporary functions and prepared statements count towards no memory limit.
 - Pages that release 0.4.0 copied have no page bound (D7), and the bound ignores an unchosen entry at the same index.
 - `GenerationRegistry::store_entries` does not repeat a failed write.
 - An upgrade from 0.1.0 needs `force-restart` if two replicas lag and two WALs were truncated after their checkpoints.

@@ -14,11 +14,13 @@ These paths read the untyped value as the base type.
 
 ## Fix
 
-`find_element_domain` finds the domain of the elements, also below other domains, and reads a parameter in `ARRAY[...]`. An untyped input of `coalesce` or `CASE` is read as the array of the others. `EXECUTE` parses a string with the fields of its interval array.
+`find_element_domain` finds the domain of the elements, also below other domains, and reads a parameter in `ARRAY[...]`. An untyped parameter of `coalesce` or `CASE` is read as the array of the others. `EXECUTE` parses a string with the fields of its interval array.
 
 ## Cost
 
-An untyped operand of an operator or function is still read as the base type: `tests/known_issues/domain_array_operand_ignores_type_modifier.py`.
+Reading literals in that way too was undone. An independent model tester showed that it changed the views of release 0.4.0, and broke generated
+columns, their backups and expression indexes (`generated_column_rejects_domain_array_coalesce.py`, `domain_array_coalesce_misses_its_index.py`).
+Such a literal, and an untyped operand of an operator or function, is still read as the base type: `tests/known_issues/domain_array_operand_ignores_type_modifier.py`.
 
 ## Test
 

@@ -18,7 +18,9 @@ The snapshot and its catalog stay after a schema change, and the use of the cata
 `to_regclass`, `to_regtype`, system tables and DDL call it. Failing every statement after any schema change was rejected, because unrelated transactions would starve.
 
 A second tester showed that a name which still resolved kept its old meaning: a replaced function's value was stored, and a row for a new partition was refused
-(`query_after_write_uses_old_catalog.py`). `check_kept_catalog` now fails a query if one of its relations, or any routine, type or role, differs in the writer's newest catalog.
+(`query_after_write_uses_old_catalog.py`). `check_kept_catalog` now fails a query if one of its relations, or any routine or type, differs in the writer's newest catalog.
+A third tester showed that it missed a renamed sequence (`query_after_write_uses_renamed_sequence.py`), and that comparing the roles too let each `GRANT` fail
+every open transaction (`grant_fails_unrelated_transactions.py`). Both are fixed.
 A query that reads no table does not wait for a sync point first. Moving the snapshot across a catalog change would need no error at all.
 
 ## Cost

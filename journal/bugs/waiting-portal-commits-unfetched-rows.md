@@ -24,3 +24,5 @@ portal makes its later fetches fail with `0A000`.
 ## Test
 
 The script and `waiting_cursor_writes_for_each_fetch.py` are in `tests/regressions`.
+
+Another independent model tester found the same bug in release 0.4.0: `tests/regressions/waiting_portal_ignores_row_limit.py`.

@@ -29,6 +29,21 @@ Four details were added while building them:
 | `FirstRollbackSucceedsIfPostgresAllowsItsResults`, `FirstRollbackSucceedsAfterACommitWithACurrentRead` | `CurrentReadCommitsBesideAWriteThatIsRolledBack` |
 | `LargeUpdateCommitsBesideAnInsertOutsideItsRange` | `LargeUpdateCommitsByItsRetryBesideAnInsertOutsideItsRange`, and beside steady inserts `large_update_after_write_commits_beside_inserts.py` |
 
+### Cost
+
+Commit `ee17a597`, which has these rules and the other fixes of that time, alternated three times with release 0.4.0 on an idle machine with 32 cores. The cluster had six
+writers and `--zone-rtt-ms 1`. Each run was `quorate bench run --clients 900 --warmup 3 --seconds 10` on `--scale 20`. The profile was not recorded again. The second run of `ee17a597` waited most for the host's CPUs.
+
+| Mix | | Release 0.4.0 | `ee17a597` |
+|---|---|---|---|
+| `services` at 8,000/s | p50 ms | 11.3; 11.0; 11.2 | 17.9; 18.7; 18.3 |
+| | p99 ms | 25; 21; 23 | 40; 45; 42 |
+| | Retried transactions | 1,131; 1,073; 1,118 | 2,489; 2,622; 2,512 |
+| `services`, closed loop | Commits/s | 16,470; 17,074; 16,113 | 13,151; 11,497; 12,560 |
+| `application`, half interactive also on hot rows, closed loop | Commits/s | 14,959; 14,403; 14,211 | 14,621; 13,790; 14,411 |
+
+Offered 20,000/s of that `application` mix, both fell behind, at 13,900 to 14,700 and 13,500 to 14,400. It does not use `READ COMMITTED`.
+
 The rest of this page describes the design of release 0.4.0. Only its moves of the snapshot remain.
 
 ## Problem

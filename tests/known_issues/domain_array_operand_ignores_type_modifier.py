@@ -9,8 +9,9 @@ CREATE DOMAIN days AS interval day;
 CREATE TABLE plans (delays days[]);
 INSERT INTO plans VALUES ('{1}');
 """
-QUERY = "SELECT delays = '{{1}}'{0}, (delays || '{{90}}'{0})[2]::text FROM plans"
-EXPECTED = (True, "90 days")
+QUERY = """SELECT delays = '{{1}}'{0}, (delays || '{{90}}'{0})[2]::text,
+    (CASE WHEN true THEN '{{5}}'{0} ELSE delays END)[1]::text FROM plans"""
+EXPECTED = (True, "90 days", "5 days")
 
 
 def reproduce_bug(options):

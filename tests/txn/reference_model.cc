@@ -28,7 +28,7 @@ void ModelTransaction::begin_statement(StatementKind kind) {
   }
   ++statement_count_;
   first_read_of_statement_ = reads_.size();
-  follows_row_lock_ = has_row_lock_;
+  follows_row_lock_ = has_row_lock_ || has_locking_statement_;
   has_writing_statement_ |= kind != StatementKind::kRead;
   has_locking_statement_ |= kind == StatementKind::kLocking;
 }
@@ -38,16 +38,16 @@ void ModelTransaction::check_read(TreeId tree, ReadMode mode, Query query,
   const bool is_later = statement_count_ > 1;
   const bool follows_write = isolation_ == Isolation::kReadCommitted && is_later;
   has_row_lock_ |= mode > ReadMode::kSnapshot;
-  const Read& read = reads_.emplace_back(Read{
-      .matches_version =
-          [&history = history_, query = std::move(query), writes = changes_.writes,
-           result](std::size_t version) {
-            return query(apply_writes(history[version].entries, writes)) == result;
-          },
-      .statement_version = statement_version_,
-      .is_validated = mode > ReadMode::kSnapshot || isolation_ == Isolation::kSerializable ||
-                      (is_later && has_locking_statement_) || (follows_write && follows_row_lock_),
-      .follows_write = follows_write});
+  const Read& read = reads_.emplace_back(
+      Read{.matches_version =
+               [&history = history_, query = std::move(query), writes = changes_.writes,
+                result](std::size_t version) {
+                 return query(apply_writes(history[version].entries, writes)) == result;
+               },
+           .statement_version = statement_version_,
+           .is_validated = mode > ReadMode::kSnapshot || isolation_ == Isolation::kSerializable ||
+                           (follows_write ? follows_row_lock_ : is_later && has_locking_statement_),
+           .follows_write = follows_write});
   // A later locking statement makes REPEATABLE READ validate this read too.
   if (read.is_validated || is_later) checked_trees_.insert(tree);
 

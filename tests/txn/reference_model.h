@@ -91,7 +91,7 @@ class ModelTransaction {
   bool has_locking_statement_ = false;
   // A rollback keeps it.
   bool has_row_lock_ = false;
-  // That was so before the current statement.
+  // That was so before the current statement, or an earlier one was a locking statement.
   bool follows_row_lock_ = false;
   Changes changes_;
   std::vector<Changes> savepoints_;

@@ -369,15 +369,15 @@ Result<Type> coerce_to_common_type(StatementState& state, std::span<Expression* 
     types.push_back(expression->type);
   }
   const Type common_type = TRY(select_common_type(types, construct));
-  // If all typed inputs are arrays of one domain, the others are read with the typmod of that
-  // domain.
+  // If all typed inputs are arrays of one domain, a parameter is read with the typmod of that
+  // domain. A literal is not, because stored definitions depend on its value.
   std::erase(types, Type{TypeId::kUnknown});
   const bool has_element_typmod = !types.empty() && types.front().is_domain() &&
                                   is_array_type(types.front().domain) &&
                                   types.front().typmod != kNoTypmod &&
                                   std::ranges::count(types, types.front()) == std::ssize(types);
   for (Expression* expression : expressions) {
-    if (has_element_typmod && expression->type.id == TypeId::kUnknown)
+    if (has_element_typmod && is_untyped_parameter(*expression))
       *expression = TRY(coerce_expression(state, std::move(*expression), types.front()));
     *expression = TRY(coerce_expression(state, std::move(*expression), common_type));
   }

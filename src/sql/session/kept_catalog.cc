@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "sql/catalog/catalog_dependencies.h"
 #include "sql/plan_cache/plan_properties.h"
 #include "txn/conflict_error.h"
 
@@ -23,6 +22,21 @@ bool is_same_relation(const Catalog& old_catalog, const Catalog& catalog, Object
   return resolve_name(old_catalog) != id || resolve_name(catalog) == id;
 }
 
+template <typename Schema>
+bool has_same_objects(const Catalog& old_catalog, const Catalog& catalog) {
+  return std::ranges::equal(old_catalog.list_objects<Schema>(), catalog.list_objects<Schema>());
+}
+
+// Returns whether the name of a sequence now belongs to another relation.
+bool has_replaced_sequence(const Catalog& old_catalog, const Catalog& catalog) {
+  return std::ranges::any_of(
+      old_catalog.list_objects<SequenceSchema>(), [&](const SequenceSchema* sequence) {
+        const auto relation =
+            catalog.find_relation(old_catalog.get_namespace_of(sequence->id), sequence->name);
+        return relation && get_relation_id(*relation) != sequence->id;
+      });
+}
+
 }  // namespace
 
 Result<void> check_kept_catalog(SessionContext& context, const Plan& plan) {
@@ -36,8 +50,10 @@ Result<void> check_kept_catalog(SessionContext& context, const Plan& plan) {
   const auto is_same = [&](ObjectId id) {
     return is_same_relation(old_catalog, *catalog, id, search_path);
   };
-  // A plan does not list the routines, types and roles that it can reach.
-  if (old_catalog.shares_dependencies(*catalog, CatalogDependencies()) &&
+  // A plan does not list the routines, types and sequences that it can reach.
+  if (has_same_objects<RoutineSchema>(old_catalog, *catalog) &&
+      has_same_objects<TypeSchema>(old_catalog, *catalog) &&
+      (!calls_volatile_system_function(plan) || !has_replaced_sequence(old_catalog, *catalog)) &&
       std::ranges::all_of(plan.accesses, is_same, &RelationAccess::id) &&
       std::ranges::all_of(list_scanned_tables(plan), is_same, &TableSchema::id)) {
     return {};

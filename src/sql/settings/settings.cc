@@ -8,6 +8,9 @@
 namespace quorate {
 namespace {
 
+constexpr std::size_t kMaxCustomNameBytes = 1024;
+constexpr std::size_t kMaxCustomNameCount = 100'000;
+
 Failure make_unknown_setting_error(std::string_view name) {
   if (is_postgres_setting(name)) {
     return make_error(ErrorCode::kFeatureNotSupported,
@@ -209,7 +212,7 @@ Result<SettingValue> Settings::get_setting(std::string_view name) const {
 }
 
 void Settings::record_routine_read(std::string_view name) {
-  if (routine_read_names_.size() < kMaxRoutineReadNameCount)
+  if (routine_read_names_.size() < kMaxRoutineReadNameCount && name.size() <= kMaxCustomNameBytes)
     routine_read_names_.insert(absl::AsciiStrToLower(std::string(name)));
 }
 
@@ -262,6 +265,15 @@ std::shared_ptr<const SettingValues> Settings::share_values(SettingValues values
 Result<void> Settings::assign_value(std::string_view name, std::optional<std::string_view> text,
                                     AssignmentScope scope, bool has_snapshot) {
   TRY(check_setting_privilege(name, is_superuser_));
+  // A name stays defined after a rollback.
+  if (name.size() > kMaxCustomNameBytes ||
+      (custom_name_indexes_.size() >= kMaxCustomNameCount &&
+       find_setting_definition(name) == nullptr &&
+       !custom_name_indexes_.contains(absl::AsciiStrToLower(std::string(name))))) {
+    return make_error(ErrorCode::kProgramLimitExceeded,
+                      "a session can define {} settings, with names of at most {} bytes",
+                      kMaxCustomNameCount, kMaxCustomNameBytes);
+  }
   const std::string key = get_canonical_name(name);
   const std::string new_text =
       text ? std::string(*text)

@@ -94,6 +94,7 @@ Result<void> RowTransaction::begin_statement(StatementKind kind) {
   }
   follows_lock_ |= kind == StatementKind::kAdvisoryLock ||
                    (options_.is_read_committed && pages_->has_locked_rows());
+  follows_locking_statement_ |= statement_kind_ >= StatementKind::kLocking;
   statement_kind_ = kind;
   has_tail_point_ = false;
   if (kind == StatementKind::kAdvisoryLock) {
@@ -107,7 +108,6 @@ Result<void> RowTransaction::begin_statement(StatementKind kind) {
   waiting_.has_new_lock |= kind == StatementKind::kAdvisoryLock;
   follows_write_ = has_tried_to_write_;
   follows_row_lock_ = has_row_lock_;
-  has_locking_statement_ |= kind >= StatementKind::kLocking;
   has_tried_to_write_ |= kind != StatementKind::kRead;
   return pages_->begin_statement(kind);
 }

@@ -257,10 +257,10 @@ class RowTransaction final : public Transaction {
     return options_.is_read_committed && statement_count_ > 1;
   }
   // Returns whether no earlier statement has written or locked a row, so that PostgreSQL would have
-  // made nobody wait during the current one, and no statement has asked for a lock.
+  // made nobody wait during the current one, and none has asked for a lock.
   [[nodiscard]] bool omits_validation() const {
     return options_.is_read_committed && is_buffering_ && !follows_row_lock_ &&
-           !has_locking_statement_;
+           !follows_locking_statement_;
   }
   // Returns whether WaitingStatement, or a round before the statement, confirms its reads.
   [[nodiscard]] bool has_waiting_confirmation() const;
@@ -366,7 +366,7 @@ class RowTransaction final : public Transaction {
   bool has_row_lock_ = false;
   // That was so before the current statement.
   bool follows_row_lock_ = false;
-  bool has_locking_statement_ = false;
+  bool follows_locking_statement_ = false;
   bool is_stale_ = false;
   bool has_stale_search_ = false;
   absl::btree_map<TreeKey, IsolatedKey> isolated_keys_;

@@ -39,7 +39,7 @@ PREPARE choose_reminders AS SELECT coalesce($1, reminders)::text FROM policy;
 EXECUTE choose_reminders ('{90}');
 EXECUTE choose_reminders (NULL);
 SELECT '{90}'::schedule::text, '{HAM}'::long_route::text, ARRAY['BERN']::code[]::text;
-SELECT (CASE WHEN code = 'BER' THEN '{5}' ELSE reminders END)::text, coalesce(NULL, reminders)::text FROM policy;
+SELECT coalesce(NULL, reminders)::text FROM policy;
 
 -- errors
 EXECUTE make_arrays ('BERN', '90');
