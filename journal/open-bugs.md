@@ -9,10 +9,9 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `quarantine_deletes_last_intact_page.py`
 - `writer_crash_hides_small_clock_step.py`
 - `logical_restore_aborts_on_valid_rows.py`, `logical_restore_rejects_valid_definitions.py`, `logical_restore_ignores_database_search_path.py`, `dropped_public_schema_loses_publication_at_restore.py`, `dump_omits_only_of_partitioned_table.py`, `dump_enables_disabled_trigger_of_partition.py`, `type_change_adds_shard_option_to_dump.py`
-- `private_counter_repeats_value_of_default.py`, `savepoint_keeps_setval_of_restarted_sequence.py`, `reversed_sequence_keeps_setval_after_rollback.py`
+- `savepoint_keeps_setval_of_restarted_sequence.py`
 - `view_flattens_composite_column.py`
 - `domain_array_operand_ignores_type_modifier.py`
-- `renamed_publication_sends_changes_without_key.py`
 - `reader_passes_change_of_default.py`, `lock_holder_mixes_two_catalogs.py`
 - `view_over_row_function_ignores_column_change.py`, `row_variable_keeps_old_columns.py`
 - `old_definition_follows_migration.py`, `publication_differences.py`, `equal_key_update_omits_old_key.py`
@@ -39,7 +38,6 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `slow_replica_stalls_megabyte_commits.py`
 - `host_list_fails_at_resumed_writer.py`, `verify_tables_waits_for_silent_writer.py`
 - `stalled_s3_server_blocks_archiver_monitoring.py`, `short_s3_errors_end_backup_and_archiver.py`, `s3_server_that_rejects_if_match_blocks_archiver.py`
-- `nested_do_exceeds_memory_limit.py`
 - `remote_apply_fails_unrelated_transactions.py`, `setval_fails_unrelated_transactions.py`, `slot_creation_fails_unrelated_transactions.py`
 - `slot_creation_fails_its_transaction_block.py`
 - `scan_fails_after_advisory_lock.py`, `cancelled_index_build_fails_its_repetition.py`
@@ -51,7 +49,7 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `psycopg_conflict_has_no_sqlstate.py`
 - `many_empty_leaves_are_never_merged.py`, `restarted_writers_keep_lagging_slot.py`
 - `partition_commands_differ.py`, `added_column_breaks_trigger_condition.py`, `temporary_table_commands_are_refused.py`, `handler_keeps_advisory_lock.py`
-- `lateral_function_runs_before_filtering_join.py`, `unused_aggregate_fails_query.py`, `crypt_and_address_inputs_are_refused.py`, `postgres_dump_rejects_supported_definitions.py`, `temporary_function_default_breaks_group_by.py`
+- `lateral_function_runs_before_filtering_join.py`, `unused_aggregate_fails_query.py`, `crypt_and_address_inputs_are_refused.py`, `postgres_dump_rejects_supported_definitions.py`
 
 These scripts need the binary of an earlier release, and have no test yet, because that needs a fixture:
 

@@ -221,25 +221,34 @@ Result<Expression> bind_default(StatementState& state, const RoutineParameter& p
   return value;
 }
 
+// The arguments are the id of the routine, and whether its default can change the role.
+Result<Value> check_default_owner(StatementContext& context, std::span<const Value> arguments) {
+  const auto id = static_cast<ObjectId>(arguments[0].get_integer());
+  const auto* routine = context.catalog->find_object<RoutineSchema>(id);
+  const std::string name = routine == nullptr ? std::to_string(id) : routine->name;
+  TRY(check_code_owner(context, id, "routine", name));
+  if (arguments[1].get_bool()) TRY(check_role_change(context, id, "a default of routine", name));
+  return Value::from_bool(true);
+}
+
 // Makes the default of a role's routine check the role first. The call itself does so only after
 // its arguments, and a plan can run under several roles.
 Expression guard_default(const Catalog& catalog, const RoutineSchema& routine, Expression value) {
   if (value.get_if<plan::Constant>() != nullptr || !find_owner_id(catalog, routine.id))
     return value;
-  const auto guard = std::make_shared<const SystemFunction>(SystemFunction{
-      .name = "check_owner",
-      .result_type = plan::kBooleanType,
-      .evaluate = [id = routine.id, name = routine.name, changes_role = may_change_role(value)](
-                      StatementContext& context, std::span<const Value>) -> Result<Value> {
-        TRY(check_code_owner(context, id, "routine", name));
-        if (changes_role) TRY(check_role_change(context, id, "a default of routine", name));
-        return Value::from_bool(true);
-      }});
+  // Two calls are equal only if they share the function object.
+  static const SystemFunction kGuard{.name = "check_owner",
+                                     .argument_types = {{TypeId::kOid}, plan::kBooleanType},
+                                     .result_type = plan::kBooleanType,
+                                     .evaluate = check_default_owner};
+  Expression guard = plan::make_expression(
+      plan::SystemCall{&kGuard}, plan::kBooleanType,
+      plan::make_expression(plan::Constant{Value::from_integer(routine.id)}, {TypeId::kOid}),
+      plan::make_expression(plan::Constant{Value::from_bool(may_change_role(value))},
+                            plan::kBooleanType));
   const Type type = value.type;
-  return plan::make_expression(
-      plan::Construct::kCase, type,
-      plan::make_expression(plan::SystemCall{guard.get(), guard}, plan::kBooleanType),
-      std::move(value), plan::make_expression(plan::Constant{}, type));
+  return plan::make_expression(plan::Construct::kCase, type, std::move(guard), std::move(value),
+                               plan::make_expression(plan::Constant{}, type));
 }
 
 // Takes the value of one parameter from arguments, or else from its default.

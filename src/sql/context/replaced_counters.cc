@@ -149,12 +149,40 @@ bool ReplacedCounters::needs_private_counter(const SequenceSchema& sequence) con
          std::ranges::any_of(context_.used_trees.get_altered_table_ids(), is_old_table);
 }
 
-void ReplacedCounters::add_private_counter(const SequenceSchema& sequence,
-                                           std::string private_key) {
+void ReplacedCounters::add_private_counter(const SequenceSchema& sequence, std::string private_key,
+                                           std::int64_t replaced_value) {
+  const PrivateCounter* earlier = find_private_counter(sequence.counter_key);
+  const std::int64_t furthest_value = earlier == nullptr ? replaced_value : earlier->furthest_value;
   execution_.marked_sequence_ids.insert(sequence.id);
   execution_.private_counters.push_back({.shared_key = sequence.counter_key,
                                          .private_key = std::move(private_key),
-                                         .catalog = context_.get_catalog()});
+                                         .catalog = context_.get_catalog(),
+                                         .furthest_value = furthest_value});
+}
+
+void ReplacedCounters::record_private_value(const SequenceSchema& sequence, std::int64_t value) {
+  for (PrivateCounter& counter : execution_.private_counters) {
+    if (counter.shared_key == sequence.counter_key &&
+        get_sequence_parameters(*context_.catalog, sequence)
+            .is_before(counter.furthest_value, value)) {
+      counter.furthest_value = value;
+    }
+  }
+}
+
+Result<std::optional<std::int64_t>> ReplacedCounters::find_rival_value(
+    Transaction& transaction, const SequenceSchema& sequence, std::int64_t first_value,
+    std::int64_t last_value) const {
+  const PrivateCounter* counter = find_private_counter(sequence.counter_key);
+  if (counter == nullptr) [[likely]] {
+    return std::nullopt;
+  }
+  const SequenceParameters parameters = get_sequence_parameters(*context_.catalog, sequence);
+  const std::int64_t shared_value = TRY(read_counter(transaction, parameters)).last_value;
+  const bool overlaps = parameters.is_before(counter->furthest_value, shared_value) &&
+                        parameters.is_before(counter->furthest_value, last_value) &&
+                        !parameters.is_before(shared_value, first_value);
+  return overlaps ? std::optional(shared_value) : std::nullopt;
 }
 
 const ReplacedCounters::PrivateCounter* ReplacedCounters::find_private_counter(

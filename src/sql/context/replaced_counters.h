@@ -61,8 +61,18 @@ class ReplacedCounters {
   [[nodiscard]] bool needs_private_counter(const SequenceSchema& sequence) const;
   // Stores the marker of the counter that parameters name. Requires run_counter_change.
   Result<void> store_marker(Transaction& transaction, const SequenceParameters& parameters);
-  // Call once store_marker has committed, with the key of the counter that the setval has started.
-  void add_private_counter(const SequenceSchema& sequence, std::string private_key);
+  // Call once store_marker has committed, with the key of the counter that the setval has started,
+  // and the last value of the one that it replaces.
+  void add_private_counter(const SequenceSchema& sequence, std::string private_key,
+                           std::int64_t replaced_value);
+  // Call once a counter of sequence has been stored with value.
+  void record_private_value(const SequenceSchema& sequence, std::int64_t value);
+  // Returns the last value of the shared counter, if a private counter's range from first_value to
+  // last_value overlaps the values that column defaults of other sessions have reserved from it.
+  Result<std::optional<std::int64_t>> find_rival_value(Transaction& transaction,
+                                                       const SequenceSchema& sequence,
+                                                       std::int64_t first_value,
+                                                       std::int64_t last_value) const;
   // Makes parameters name the private counter that replaces theirs, if there is one.
   void apply_private_counter(SequenceParameters& parameters) const;
   [[nodiscard]] bool has_private_counter(const SequenceSchema& sequence) const;
@@ -117,6 +127,8 @@ class ReplacedCounters {
     std::string private_key;
     // That of the setval.
     std::shared_ptr<const Catalog> catalog;
+    // Only another session moves the shared counter beyond this value.
+    std::int64_t furthest_value = 0;
   };
 
   struct Execution {

@@ -263,6 +263,7 @@ Result<std::string> SequenceCache::store_position(const SequenceSchema& sequence
   SequenceParameters parameters;
   SequenceCounter new_counter;
   bool is_deferred = false;
+  std::int64_t replaced_value = 0;
   TRY(replaced_counters_.run_counter_change([&](Transaction& transaction) -> Result<void> {
     const VersionedCatalog& newest = *TRY(update_newest_catalog(transaction));
     parameters = TRY(resolve_parameters(sequence, newest));
@@ -273,7 +274,12 @@ Result<std::string> SequenceCache::store_position(const SequenceSchema& sequence
     // The new schema version makes every session confirm its ranges.
     transaction.mark_schema_change(kSequenceTree);
     new_counter = {position.last_value, position.is_called, ++counter.generation};
-    is_deferred = may_defer && moves_counter_backward(parameters, counter, position);
+    // A rollback restores the committed direction, which can be the opposite one.
+    const auto committed = find_sequence_parameters(*newest.catalog, sequence.id);
+    is_deferred =
+        may_defer && (moves_counter_backward(parameters, counter, position) ||
+                      (committed && moves_counter_backward(*committed, counter, position)));
+    replaced_value = counter.last_value;
     TRY(replaced_counters_.advance_replaced_counters(transaction, *newest.catalog, sequence,
                                                      new_counter, /*is_assignment=*/true));
     if (is_deferred && !is_private) {
@@ -291,7 +297,9 @@ Result<std::string> SequenceCache::store_position(const SequenceSchema& sequence
     }
     return write_counter(transaction, parameters, new_counter);
   }));
-  if (is_deferred) replaced_counters_.add_private_counter(sequence, parameters.counter_key);
+  if (is_deferred)
+    replaced_counters_.add_private_counter(sequence, parameters.counter_key, replaced_value);
+  replaced_counters_.record_private_value(sequence, position.last_value);
   replaced_counters_.record_assignment(parameters.counter_key, new_counter);
   state.written_counter = new_counter;
   return std::move(parameters.counter_key);
@@ -717,6 +725,15 @@ Result<SequenceCache::Range> SequenceCache::reserve_range(const SequenceSchema& 
     }
     range.remaining_count =
         advance_counter(range.parameters, range.next_value, range.size, range.counter);
+    if (const std::optional<std::int64_t> rival_value = TRY(replaced_counters_.find_rival_value(
+            transaction, sequence, spare_start ? spare_start->first_value : range.next_value,
+            range.counter.last_value))) {
+      spare_start.reset();
+      range.counter.last_value = *rival_value;
+      range.next_value = TRY(get_next_value(range.parameters, range.counter, sequence.name));
+      range.remaining_count =
+          advance_counter(range.parameters, range.next_value, range.size, range.counter);
+    }
     TRY(check_counter_advances(sequence, *newest.catalog, range.parameters, counter,
                                range.counter));
     TRY(replaced_counters_.erase_rival_marker(
@@ -728,6 +745,7 @@ Result<SequenceCache::Range> SequenceCache::reserve_range(const SequenceSchema& 
   };
   TRY(convert_unknown_outcome(replaced_counters_.run_counter_change(reserve_values)));
   if (!is_snapshot_counter(sequence, range.parameters)) {
+    replaced_counters_.record_private_value(sequence, range.counter.last_value);
     replaced_counters_.record_new_value(sequence.id,
                                         spare_start ? spare_start->first_value : range.next_value);
     replaced_counters_.record_new_value(sequence.id, range.counter.last_value);

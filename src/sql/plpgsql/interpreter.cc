@@ -527,6 +527,8 @@ class Interpreter {
 Result<void> execute_program(std::string_view text, SessionContext& context) {
   CompiledProgram compiled{.program = TRY(parse_program(text))};
   Variables variables(context, compiled.program, compiled.types);
+  MemoryAccount memory = variables.create_memory_account();
+  TRY(charge_source_text(text, memory));
   const RoutineCall call{.result_type = {TypeId::kVoid}};
   ResultBuilder result(variables, call, /*rows=*/nullptr, /*converts_columns=*/false);
   // The types of variables need a catalog.

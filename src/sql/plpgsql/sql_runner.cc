@@ -245,18 +245,20 @@ Result<void> SqlRunner::assign_outputs(const BoundSql& bound, const Plan& plan,
   return {};
 }
 
+Result<void> charge_source_text(std::string_view text, MemoryAccount& memory) {
+  constexpr std::size_t kTreeBytesPerToken = 256;
+  const std::size_t tree_bytes = TRY(count_tokens(text)) * kTreeBytesPerToken;
+  // The syntax tree and the plan each have a copy of a literal.
+  return memory.add_bytes(
+      text.size() + std::min(tree_bytes + (2 * text.size()), memory.get_limits().max_bytes / 2));
+}
+
 Result<NestedResult> SqlRunner::execute_dynamic_query(const Query& query, RowConsumer consume_row) {
   std::optional<std::string> text = TRY(evaluate_text(query.sql));
   if (!text)
     return make_error(ErrorCode::kNullValueNotAllowed, "the query text of EXECUTE is NULL");
-  // The syntax tree and the plan stay while the statement runs others. One statement of any length
-  // may run, as for a client, but it leaves less than half of the limit to the others.
-  constexpr std::size_t kTreeBytesPerToken = 256;
   MemoryAccount memory = variables_.create_memory_account();
-  const std::size_t tree_bytes = TRY(count_tokens(*text)) * kTreeBytesPerToken;
-  // The syntax tree and the plan each have a copy of a literal.
-  TRY(memory.add_bytes(
-      text->size() + std::min(tree_bytes + (2 * text->size()), memory.get_limits().max_bytes / 2)));
+  TRY(charge_source_text(*text, memory));
   NamedParameters names{.argument_count = static_cast<int>(query.arguments.size())};
   std::vector<Type> types;
   std::vector<Value> parameters;

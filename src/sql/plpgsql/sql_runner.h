@@ -21,6 +21,10 @@ struct CompiledProgram {
   absl::flat_hash_map<const Sql*, std::shared_ptr<BoundSql>> bound_statements;
 };
 
+// Adds to memory the syntax trees and plans of text, which stay while it runs other statements. One
+// text of any length may run, as for a client, but leaves less than half of the limit to others.
+Result<void> charge_source_text(std::string_view text, MemoryAccount& memory);
+
 // Runs the expressions and SQL statements of a program as nested statements, with its variables as
 // their parameters.
 class SqlRunner {

@@ -71,7 +71,7 @@ Result<TableSelection> select_table(StatementContext& context, const TableVersio
   std::optional<std::vector<std::uint16_t>> columns;
   std::vector<TablePublication> publications;
   // Each of these has lost its name to a renamed publication, whose entry follows it. They add
-  // their rows, but decide neither the target nor the columns.
+  // their rows and the key of those, but decide neither the target nor the other columns.
   std::vector<TablePublication> former_publications;
   for (const TablePublication& publication : version.publications) {
     if (std::ranges::count(publication_names, publication.name) == 0) continue;
@@ -115,6 +115,17 @@ Result<TableSelection> select_table(StatementContext& context, const TableVersio
   }
   for (const TablePublication& publication : former_publications) {
     TRY(add_rows(publication));
+    if (!publication.events.has_event(TriggerEvent::kUpdate) &&
+        !publication.events.has_event(TriggerEvent::kDelete)) {
+      continue;
+    }
+    for (const std::uint16_t index : list_sent_columns(table, publication)) {
+      if (std::ranges::count(version.identity_columns, index) > 0 &&
+          std::ranges::count(*columns, index) == 0) {
+        columns->insert(std::ranges::find_if(*columns, [&](auto other) { return other > index; }),
+                        index);
+      }
+    }
   }
   selection.relation_id = target.table_id;
   selection.column_indexes = std::move(*columns);
