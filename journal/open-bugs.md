@@ -21,6 +21,7 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `waiting_cursor_with_side_effect_starts_late.py`
 - `skip_locked_workers_both_skip_free_job.py`, `skip_locked_skips_row_of_ended_transaction.py`
 - `replayed_block_reads_stale_copy.py`
+- `new_role_rereads_prepared_literal.py`
 - `record_syntax_differs.py`, `small_routine_differences.py`, `trigger_argument_subscripts_differ.py`, `plpgsql_variables_differ.py`, `small_client_differences.py`, `system_views_share_oids.py`
 - `write_hangs_after_unknown_outcome_on_full_disks.py`, `writer_without_disk_quorum_accepts_clients.py`, `contended_write_waits_without_segment_quorum.py`, `waiting_write_hangs_without_segment_quorum.py`
 - `slow_replica_prevents_closing_of_dead_writer.py`, `competing_elections_prolong_quorum_outage.py`
@@ -38,6 +39,7 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `slow_replica_stalls_megabyte_commits.py`
 - `host_list_fails_at_resumed_writer.py`, `verify_tables_waits_for_silent_writer.py`
 - `stalled_s3_server_blocks_archiver_monitoring.py`, `short_s3_errors_end_backup_and_archiver.py`, `s3_server_that_rejects_if_match_blocks_archiver.py`
+- `prepared_statements_exceed_memory_limit.py`
 - `remote_apply_fails_unrelated_transactions.py`, `setval_fails_unrelated_transactions.py`, `slot_creation_fails_unrelated_transactions.py`
 - `slot_creation_fails_its_transaction_block.py`
 - `scan_fails_after_advisory_lock.py`, `cancelled_index_build_fails_its_repetition.py`
