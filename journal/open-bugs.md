@@ -9,6 +9,9 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `quarantine_deletes_last_intact_page.py`
 - `writer_crash_hides_small_clock_step.py`
 - `logical_restore_aborts_on_valid_rows.py`, `logical_restore_rejects_valid_definitions.py`, `logical_restore_ignores_database_search_path.py`, `dropped_public_schema_loses_publication_at_restore.py`, `dump_omits_only_of_partitioned_table.py`, `dump_enables_disabled_trigger_of_partition.py`, `type_change_adds_shard_option_to_dump.py`
+- `function_read_after_row_lock_is_not_validated.py`
+- `query_after_write_uses_sequence_of_swapped_table.py`
+- `private_counter_reserves_block_of_other_session.py`
 - `savepoint_keeps_setval_of_restarted_sequence.py`
 - `view_flattens_composite_column.py`
 - `domain_array_operand_ignores_type_modifier.py`

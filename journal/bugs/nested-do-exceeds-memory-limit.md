@@ -14,12 +14,13 @@ The body of a `DO` is one token of the `EXECUTE` text, so its syntax trees and p
 
 ## Fix
 
-`charge_source_text` charges both kinds of text.
+`charge_source_text` charges both kinds of text. A first version also charged a client's own block, and refused one of 2.4 MB with
+`writer_work_mem_mb = 256`, as a tester's `large_do_block_exceeds_memory_limit.py` showed.
 
 ## Cost
 
-A `DO` block is tokenized once more, and a large one leaves less memory to its variables.
+A nested `DO` block is tokenized once more. A large one leaves less memory to its variables, or gets `53200` on a small writer.
 
 ## Test
 
-The script, in `tests/regressions`.
+Both scripts, in `tests/regressions`.

@@ -15,6 +15,8 @@ A column default does not erase the marker, so the private counter took no notic
 ## Fix
 
 The private counter records how far its session has moved the shared one, and skips the values that others have reserved beyond that.
+A first version ignored `is_called` and used the uncommitted direction, as a tester's `private_counter_repeats_uncalled_position.py` and
+`private_counter_skips_values_without_rival.py` showed. A forward `setval` still passes such values: `private_counter_reserves_block_of_other_session.py` is open.
 Rejected: `40001` at the `nextval`, which reserves no table, so that each retry could fail again.
 
 ## Cost
@@ -23,4 +25,4 @@ One more read for each range of a private counter, and a gap beside concurrent i
 
 ## Test
 
-The script, in `tests/regressions`.
+The first three scripts, in `tests/regressions`.

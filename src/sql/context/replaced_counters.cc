@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <limits>
 #include <ranges>
 
 #include "base/codec.h"
@@ -59,6 +60,14 @@ Result<void> write_marker(Transaction& transaction, const std::string& counter_k
 Result<void> lock_guard(Transaction& transaction) {
   TRY(transaction.contains(kDropGuardTree, "", ReadMode::kExclusive));
   return {};
+}
+
+// Returns the value beyond which counter has given out none.
+std::int64_t get_used_bound(const SequenceParameters& parameters, const SequenceCounter& counter) {
+  using Limits = std::numeric_limits<std::int64_t>;
+  if (counter.is_called) return counter.last_value;
+  return parameters.increment > 0 ? std::max(counter.last_value, Limits::min() + 1) - 1
+                                  : std::min(counter.last_value, Limits::max() - 1) + 1;
 }
 
 Failure make_rival_error(const SequenceSchema& sequence) {
@@ -150,23 +159,27 @@ bool ReplacedCounters::needs_private_counter(const SequenceSchema& sequence) con
 }
 
 void ReplacedCounters::add_private_counter(const SequenceSchema& sequence, std::string private_key,
-                                           std::int64_t replaced_value) {
+                                           const SequenceParameters& parameters,
+                                           const SequenceCounter& counter) {
   const PrivateCounter* earlier = find_private_counter(sequence.counter_key);
-  const std::int64_t furthest_value = earlier == nullptr ? replaced_value : earlier->furthest_value;
   execution_.marked_sequence_ids.insert(sequence.id);
-  execution_.private_counters.push_back({.shared_key = sequence.counter_key,
-                                         .private_key = std::move(private_key),
-                                         .catalog = context_.get_catalog(),
-                                         .furthest_value = furthest_value});
+  execution_.deferred_sequence_ids.insert(sequence.id);
+  execution_.private_counters.push_back(
+      {.shared_key = sequence.counter_key,
+       .private_key = std::move(private_key),
+       .catalog = context_.get_catalog(),
+       .shared_parameters = earlier == nullptr ? parameters : earlier->shared_parameters,
+       .furthest_value =
+           earlier == nullptr ? get_used_bound(parameters, counter) : earlier->furthest_value});
 }
 
-void ReplacedCounters::record_private_value(const SequenceSchema& sequence, std::int64_t value) {
-  for (PrivateCounter& counter : execution_.private_counters) {
-    if (counter.shared_key == sequence.counter_key &&
-        get_sequence_parameters(*context_.catalog, sequence)
-            .is_before(counter.furthest_value, value)) {
-      counter.furthest_value = value;
-    }
+void ReplacedCounters::record_private_value(const SequenceSchema& sequence,
+                                            const SequenceCounter& counter) {
+  for (PrivateCounter& entry : execution_.private_counters) {
+    if (entry.shared_key != sequence.counter_key) continue;
+    const std::int64_t value = get_used_bound(entry.shared_parameters, counter);
+    if (entry.shared_parameters.is_before(entry.furthest_value, value))
+      entry.furthest_value = value;
   }
 }
 
@@ -177,8 +190,14 @@ Result<std::optional<std::int64_t>> ReplacedCounters::find_rival_value(
   if (counter == nullptr) [[likely]] {
     return std::nullopt;
   }
-  const SequenceParameters parameters = get_sequence_parameters(*context_.catalog, sequence);
-  const std::int64_t shared_value = TRY(read_counter(transaction, parameters)).last_value;
+  const SequenceParameters& parameters = counter->shared_parameters;
+  // A reversed sequence cannot skip beyond the values of others.
+  if ((parameters.increment > 0) !=
+      (get_sequence_parameters(*context_.catalog, sequence).increment > 0)) {
+    return std::nullopt;
+  }
+  const std::int64_t shared_value =
+      get_used_bound(parameters, TRY(read_counter(transaction, parameters)));
   const bool overlaps = parameters.is_before(counter->furthest_value, shared_value) &&
                         parameters.is_before(counter->furthest_value, last_value) &&
                         !parameters.is_before(shared_value, first_value);
@@ -290,7 +309,9 @@ Result<bool> ReplacedCounters::has_unblocked_rival(Transaction& newest,
       !TRY(has_own_marker(newest, parameters.counter_key))) {
     return true;
   }
-  if (get_markers().is_retry) return false;
+  // After a deferred setval, this transaction has changed the shared counter itself.
+  if (get_markers().is_retry || execution_.deferred_sequence_ids.contains(sequence.id))
+    return false;
   const SequenceCounter old_counter =
       TRY(read_counter(*context_.transaction, parameters, ReadMode::kUntracked));
   if (!is_own_counter && TRY(read_counter(newest, parameters)) != old_counter) return true;

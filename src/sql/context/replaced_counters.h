@@ -62,11 +62,11 @@ class ReplacedCounters {
   // Stores the marker of the counter that parameters name. Requires run_counter_change.
   Result<void> store_marker(Transaction& transaction, const SequenceParameters& parameters);
   // Call once store_marker has committed, with the key of the counter that the setval has started,
-  // and the last value of the one that it replaces.
+  // and the committed parameters and the state of the one that it replaces.
   void add_private_counter(const SequenceSchema& sequence, std::string private_key,
-                           std::int64_t replaced_value);
-  // Call once a counter of sequence has been stored with value.
-  void record_private_value(const SequenceSchema& sequence, std::int64_t value);
+                           const SequenceParameters& parameters, const SequenceCounter& counter);
+  // Call once a counter of sequence has been stored as counter.
+  void record_private_value(const SequenceSchema& sequence, const SequenceCounter& counter);
   // Returns the last value of the shared counter, if a private counter's range from first_value to
   // last_value overlaps the values that column defaults of other sessions have reserved from it.
   Result<std::optional<std::int64_t>> find_rival_value(Transaction& transaction,
@@ -127,13 +127,16 @@ class ReplacedCounters {
     std::string private_key;
     // That of the setval.
     std::shared_ptr<const Catalog> catalog;
-    // Only another session moves the shared counter beyond this value.
+    // Only another session moves the shared counter beyond furthest_value, in this direction.
+    SequenceParameters shared_parameters;
     std::int64_t furthest_value = 0;
   };
 
   struct Execution {
     std::set<ObjectId> marked_sequence_ids;
     std::set<ObjectId> target_table_ids;
+    // Each has had a private counter, even if a rollback to a savepoint has discarded it.
+    std::set<ObjectId> deferred_sequence_ids;
     // In the order of their creation. The last one of each sequence is in use.
     std::vector<PrivateCounter> private_counters;
     // The minimum and maximum of the arguments of record_new_value, by sequence.

@@ -263,7 +263,8 @@ Result<std::string> SequenceCache::store_position(const SequenceSchema& sequence
   SequenceParameters parameters;
   SequenceCounter new_counter;
   bool is_deferred = false;
-  std::int64_t replaced_value = 0;
+  SequenceParameters replaced_parameters;
+  SequenceCounter replaced_counter;
   TRY(replaced_counters_.run_counter_change([&](Transaction& transaction) -> Result<void> {
     const VersionedCatalog& newest = *TRY(update_newest_catalog(transaction));
     parameters = TRY(resolve_parameters(sequence, newest));
@@ -279,7 +280,8 @@ Result<std::string> SequenceCache::store_position(const SequenceSchema& sequence
     is_deferred =
         may_defer && (moves_counter_backward(parameters, counter, position) ||
                       (committed && moves_counter_backward(*committed, counter, position)));
-    replaced_value = counter.last_value;
+    replaced_parameters = committed.value_or(parameters);
+    replaced_counter = counter;
     TRY(replaced_counters_.advance_replaced_counters(transaction, *newest.catalog, sequence,
                                                      new_counter, /*is_assignment=*/true));
     if (is_deferred && !is_private) {
@@ -297,9 +299,11 @@ Result<std::string> SequenceCache::store_position(const SequenceSchema& sequence
     }
     return write_counter(transaction, parameters, new_counter);
   }));
-  if (is_deferred)
-    replaced_counters_.add_private_counter(sequence, parameters.counter_key, replaced_value);
-  replaced_counters_.record_private_value(sequence, position.last_value);
+  if (is_deferred) {
+    replaced_counters_.add_private_counter(sequence, parameters.counter_key, replaced_parameters,
+                                           replaced_counter);
+  }
+  replaced_counters_.record_private_value(sequence, new_counter);
   replaced_counters_.record_assignment(parameters.counter_key, new_counter);
   state.written_counter = new_counter;
   return std::move(parameters.counter_key);
@@ -745,7 +749,7 @@ Result<SequenceCache::Range> SequenceCache::reserve_range(const SequenceSchema& 
   };
   TRY(convert_unknown_outcome(replaced_counters_.run_counter_change(reserve_values)));
   if (!is_snapshot_counter(sequence, range.parameters)) {
-    replaced_counters_.record_private_value(sequence, range.counter.last_value);
+    replaced_counters_.record_private_value(sequence, range.counter);
     replaced_counters_.record_new_value(sequence.id,
                                         spare_start ? spare_start->first_value : range.next_value);
     replaced_counters_.record_new_value(sequence.id, range.counter.last_value);

@@ -123,6 +123,15 @@ bool calls_volatile_system_function(const Plan& plan) {
                                [](const SystemFunction& function) { return function.is_volatile; });
 }
 
+bool can_resolve_sequence_name(const Plan& plan) {
+  return has_expression(plan, [](const plan::Expression& expression) {
+    const auto* call = expression.get_if<plan::SystemCall>();
+    return call != nullptr && call->function->is_volatile &&
+           (call->function->name != "quorate_default_nextval" ||
+            expression.operands.front().get_if<plan::Constant>() == nullptr);
+  });
+}
+
 bool calls_current_setting(const Plan& plan) {
   return calls_system_function(plan, is_current_setting);
 }

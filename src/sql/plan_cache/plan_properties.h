@@ -11,6 +11,9 @@ namespace quorate {
 // Such a function can have a side effect, as nextval, set_config and pg_advisory_lock do.
 [[nodiscard]] bool calls_volatile_system_function(const Plan& plan);
 
+// Returns whether plan calls such a function other than for a default with a constant sequence.
+[[nodiscard]] bool can_resolve_sequence_name(const Plan& plan);
+
 [[nodiscard]] bool calls_current_setting(const Plan& plan);
 
 // Returns whether the rows or effects of plan can depend on the role that computes them.

@@ -528,7 +528,8 @@ Result<void> execute_program(std::string_view text, SessionContext& context) {
   CompiledProgram compiled{.program = TRY(parse_program(text))};
   Variables variables(context, compiled.program, compiled.types);
   MemoryAccount memory = variables.create_memory_account();
-  TRY(charge_source_text(text, memory));
+  // The limits of the parser bound a client's own block, but not a recursion.
+  if (context.statement->caller != nullptr) TRY(charge_source_text(text, memory));
   const RoutineCall call{.result_type = {TypeId::kVoid}};
   ResultBuilder result(variables, call, /*rows=*/nullptr, /*converts_columns=*/false);
   // The types of variables need a catalog.

@@ -53,7 +53,7 @@ Result<void> check_kept_catalog(SessionContext& context, const Plan& plan) {
   // A plan does not list the routines, types and sequences that it can reach.
   if (has_same_objects<RoutineSchema>(old_catalog, *catalog) &&
       has_same_objects<TypeSchema>(old_catalog, *catalog) &&
-      (!calls_volatile_system_function(plan) || !has_replaced_sequence(old_catalog, *catalog)) &&
+      (!can_resolve_sequence_name(plan) || !has_replaced_sequence(old_catalog, *catalog)) &&
       std::ranges::all_of(plan.accesses, is_same, &RelationAccess::id) &&
       std::ranges::all_of(list_scanned_tables(plan), is_same, &TableSchema::id)) {
     return {};
