@@ -60,6 +60,12 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 | Temporary tables | With 2,000 of them, `SELECT 1` takes 4 to 11 ms. With any, a cursor that calls a function can get `0A000` after a write |
 | Locks | Under `wait`, `FOR NO KEY UPDATE SKIP LOCKED` skips a row that is held `FOR KEY SHARE SKIP LOCKED`. One of 9,300 waiting transactions got `40001` without a fault. A `LOCK TABLE` that `ROLLBACK TO` has undone can still fail the commit |
 | Speed | Beside bulk loads, deletes, index builds and faults, 2% of short inserts with a serial key got `40001`, and five took 20 s |
+- After a write under `READ COMMITTED`, `has_table_privilege` misses a committed `REVOKE`.
+- Under `READ COMMITTED`, a cursor over a `STABLE` function that calls a volatile one gets `0A000` after any other statement.
+- Beside concurrent creations and drops of slots, about 20% of the writing statements that create a `test_decoding` slot got `40001`, although the slot then existed.
+- A read error in a log file about 10 s after the target once failed a `restore --verify-only` that damage to the same file did not fail.
+- Defining custom settings takes quadratic time: 33 s for 20,000.
+- Recreating any sequence gives `40001` to the next `pg_notify` or `pg_advisory_unlock` of a `READ COMMITTED` transaction that has written.
 
 ## From reading the code
 
