@@ -301,7 +301,13 @@ std::optional<std::string> HistoryGuard::find_fence_reason(const ForcedRestartLi
 bool HistoryGuard::adopt_forced_restarts(const ForcedRestartList& list, bool erases_entries) {
   const std::vector<ForcedRestart>& own = forced_restarts_.restarts;
   if (list.restarts.size() <= own.size()) return list.restarts == own;
-  if (halt_ && halt_->cause != HaltCause::kLostEntry) return false;
+  // A participant can get list from a faster one, and fence itself, before it is told to erase.
+  const auto is_fenced_by_list = [&] {
+    const std::optional<LogPositions> held = get_held_positions();
+    return held && halt_->description == find_fence_reason(list, *held, /*erases_entries=*/false);
+  };
+  if (halt_ && halt_->cause != HaltCause::kLostEntry && !(erases_entries && is_fenced_by_list()))
+    return false;
   if (storage_ == nullptr) {
     const ForcedRestart& first_new = *std::ranges::mismatch(own, list.restarts).in2;
     if (context_.get_placement().get_version() > first_new.membership_version ||

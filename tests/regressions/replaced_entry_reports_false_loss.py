@@ -28,6 +28,10 @@ def try_commit(connection: psycopg.Connection) -> None:
         connection.execute("COMMIT")
 
 
+def get_file_sizes(directory: Path) -> dict[str, int]:
+    return {path.name: path.stat().st_size for path in directory.iterdir()}
+
+
 def reproduce_bug(options: argparse.Namespace) -> None:
     arguments = ["--writers", 3, "--storage-nodes", 9, "--segments", 3, "--writer-threads", 1]
     with start_cluster(options, *arguments) as cluster, contextlib.ExitStack() as stack:
@@ -59,6 +63,7 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         shutil.copytree(directory / "storage-4", options.scratch_directory / "storage-4")
         os.kill(nodes["storage-4"]["pid"], signal.SIGCONT)
         time.sleep(0.3)
+        old_page_file_sizes = get_file_sizes(directory / "storage-7/pages")
         for number in range(20):
             first.execute(f"INSERT INTO invoices VALUES ({number})")
         second.execute("BEGIN; UPDATE payments SET note = 'UNCHOSEN'")
@@ -75,6 +80,7 @@ def reproduce_bug(options: argparse.Namespace) -> None:
                    if b"UNCHOSEN" in path.read_bytes()}
         if holders != (set() if options.control else {"storage-7"}):
             raise TriggerMissed(f"expected the entry only on storage-7, got {holders}")
+        has_checkpoint = get_file_sizes(directory / "storage-7/pages") != old_page_file_sizes
         for name in set(STORAGE_NODES) - {"storage-7", "storage-8"}:
             shutil.rmtree(directory / name)
         shutil.move(options.scratch_directory / "storage-4", directory / "storage-4")
@@ -97,8 +103,11 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         status = cluster.run_cli("cluster", "status", check=False).stdout
         if not has_restarted and "commits are lost" in status:
             raise BugFound("expected a restart of the salvaged cluster, got 'commits are lost'")
+        # Checkpoints come at random times. With one, storage-7 does hold discarded entries.
+        if not has_restarted and has_checkpoint and "fenced: the disk holds later" in status:
+            raise TriggerMissed("storage-7 has checkpointed the discarded entries of log 0")
         if not has_restarted:
-            raise RuntimeError("the cluster did not restart, for another reason")
+            raise RuntimeError(f"the cluster did not restart, for another reason: {status}")
 
 
 if __name__ == "__main__":

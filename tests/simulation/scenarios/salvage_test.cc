@@ -15,13 +15,13 @@ constexpr NodeId kSurvivor = get_storage_id(0);
 class SalvageScenario : public LogScenario {
  protected:
   // Returns the error's message, or an empty string.
-  std::string salvage_volume(const Nodes& survivors) {
+  std::string salvage_volume(const Nodes& survivors, Duration request_interval = {}) {
     disable_history_checks();
     wipe(get_other_storage(survivors));
     run_for(100ms);
     restart(get_cluster().get_storage_nodes());
     run_for(2s);
-    return force_restart(get_cluster(), get_cluster().get_storage_nodes());
+    return force_restart(get_cluster(), get_cluster().get_storage_nodes(), request_interval);
   }
 };
 
@@ -101,6 +101,27 @@ TEST_P(RandomSalvageTest, SurvivorsReturnToTheLatestClosedSnapshot) {
       EXPECT_EQ(read_from_replica(replica, id), expected_count + (id == kX ? 1 : 0));
     }
   }
+}
+
+// With nine nodes, the second survivor has applied entries that the first one's log lacks.
+TEST_P(RandomSalvageTest, ParticipantThatGetsThePlanLateErasesItsEntries) {
+  const int received_count = commit_for(1s);
+  run_for(50ms);
+  const std::vector<RuleId> rules = isolate({kSurvivor});
+  const int later_count = commit_for(2s);
+  crash(get_cluster().get_all_nodes(), CrashKind::kPowerLoss);
+  remove_rules(rules);
+  const bool has_one_survivor = get_cluster().get_storage_nodes().size() == kReplicaCount;
+  ASSERT_EQ(salvage_volume(has_one_survivor ? Nodes{kSurvivor} : select_storage({0, 6}), 200ms),
+            "");
+
+  restart(get_cluster().get_writers());
+  wait_until_ready(get_cluster().get_storage_nodes());
+  wait_until_ready(get_cluster().get_writers());
+  const std::int64_t kept_count = read_number(kWriterA, kX).value_or(-1);
+  EXPECT_GE(kept_count, received_count);
+  EXPECT_LE(kept_count, received_count + later_count);
+  EXPECT_EQ(read_number(kWriterB, kY), kept_count);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomSalvageTest, testing::Range(0, 24));
