@@ -54,6 +54,9 @@ Result<std::optional<Marker>> read_marker(Transaction& transaction,
 
 Result<void> write_marker(Transaction& transaction, const std::string& counter_key,
                           const Marker& marker) {
+  // The counter can be on another leaf. A concurrent change of it has not seen the marker, and this
+  // transaction has not seen that change, so at most one of the two may commit.
+  TRY(transaction.get(kSequenceTree, counter_key, ReadMode::kExclusive));
   return transaction.put(kSequenceTree, get_sequence_marker_key(counter_key), encode(marker));
 }
 
@@ -368,6 +371,8 @@ Result<void> ReplacedCounters::seal_markers() {
   std::vector<std::pair<const SequenceSchema*, const SequenceSchema*>> replacements;
   for (const ObjectId id : execution_.marked_sequence_ids) {
     const SequenceSchema* sequence = old_catalog.find_object<SequenceSchema>(id);
+    // No other session can use a sequence that this transaction has created.
+    if (sequence == nullptr) continue;
     const SequenceSchema* successor =
         find_successor_sequence(old_catalog, *sequence, *context_.catalog);
     if (successor == nullptr || successor->counter_key == sequence->counter_key) continue;

@@ -53,6 +53,13 @@ class ReplacedCounters {
   // Call for the table of each ALTER TABLE and CREATE INDEX, which PostgreSQL locks even if the
   // statement changes nothing.
   void record_target_table(ObjectId table_id) { execution_.target_table_ids.insert(table_id); }
+  // Call when ALTER SEQUENCE, under a savepoint, keeps a counter that the transaction has started.
+  void record_altered_counter(const std::string& counter_key) {
+    execution_.altered_counter_keys.insert(counter_key);
+  }
+  [[nodiscard]] bool has_altered_counter(const SequenceSchema& sequence) const {
+    return execution_.altered_counter_keys.contains(sequence.counter_key);
+  }
   // Call before reading the counter of sequence, which is of context.catalog.
   Result<void> mark_read_sequence(const SequenceSchema& sequence);
 
@@ -135,6 +142,7 @@ class ReplacedCounters {
   struct Execution {
     std::set<ObjectId> marked_sequence_ids;
     std::set<ObjectId> target_table_ids;
+    std::set<std::string> altered_counter_keys;
     // Each has had a private counter, even if a rollback to a savepoint has discarded it.
     std::set<ObjectId> deferred_sequence_ids;
     // In the order of their creation. The last one of each sequence is in use.

@@ -258,7 +258,8 @@ Result<std::string> SequenceCache::store_position(const SequenceSchema& sequence
                                                   SequencePosition position) {
   const bool is_private = replaced_counters_.has_private_counter(sequence);
   const bool may_defer =
-      (is_private || is_snapshot_counter(sequence, get_own_parameters(sequence))) &&
+      (is_private || is_snapshot_counter(sequence, get_own_parameters(sequence)) ||
+       replaced_counters_.has_altered_counter(sequence)) &&
       replaced_counters_.needs_private_counter(sequence);
   SequenceParameters parameters;
   SequenceCounter new_counter;
@@ -271,12 +272,14 @@ Result<std::string> SequenceCache::store_position(const SequenceSchema& sequence
     TRY(check_position(sequence, parameters, position));
     SequenceCounter counter = TRY(read_and_confirm_counter(transaction, sequence, parameters));
     TRY(check_taken_values(transaction, sequence.id, position));
+    TRY(check_private_block(transaction, sequence, state, position));
     TRY(replaced_counters_.erase_rival_marker(transaction, parameters, {}));
     // The new schema version makes every session confirm its ranges.
     transaction.mark_schema_change(kSequenceTree);
     new_counter = {position.last_value, position.is_called, ++counter.generation};
     // A rollback restores the committed direction, which can be the opposite one.
-    const auto committed = find_sequence_parameters(*newest.catalog, sequence.id);
+    auto committed = find_sequence_parameters(*newest.catalog, sequence.id);
+    if (replaced_counters_.has_altered_counter(sequence)) committed.reset();
     is_deferred =
         may_defer && (moves_counter_backward(parameters, counter, position) ||
                       (committed && moves_counter_backward(*committed, counter, position)));
@@ -340,6 +343,21 @@ Result<void> SequenceCache::check_taken_values(Transaction& transaction, ObjectI
     return make_conflict_error("sequence values that another session has reserved before setval");
   }
   return {};
+}
+
+// A block that setval(s, nextval(s) + n) reserves from a private counter must omit the values that
+// column defaults of other sessions have reserved from the shared one.
+Result<void> SequenceCache::check_private_block(Transaction& transaction,
+                                                const SequenceSchema& sequence, State& state,
+                                                SequencePosition position) {
+  if (!state.taken || !is_in_transaction(state.taken->statement_number) ||
+      !may_derive_position(*state.taken, /*is_target=*/true, /*moves_backward=*/false) ||
+      !TRY(replaced_counters_.find_rival_value(transaction, sequence, state.taken->value,
+                                               position.last_value))) {
+    return {};
+  }
+  disable_cache_for_retry(state);
+  return make_conflict_error("sequence values that another session has reserved before setval");
 }
 
 Result<void> SequenceCache::check_migration_rivals(const SequenceSchema& sequence, State& state,
@@ -417,6 +435,10 @@ Result<std::int64_t> SequenceCache::prepare_change(const SequenceSchema& sequenc
   const SequenceParameters parameters = get_own_parameters(sequence);
   if (is_temporary_id(sequence.id))
     return context_.temporary_objects->get_counter(parameters).last_value;
+  if (context_.transaction_state.execution.has_savepoint &&
+      !is_snapshot_counter(sequence, get_sequence_parameters(*context_.catalog, sequence))) {
+    replaced_counters_.record_altered_counter(sequence.counter_key);
+  }
   State& state = states_[sequence.id];
   const Range range = std::exchange(state.range, {});
   // As in PostgreSQL, the unused values of an explicit CACHE are lost.
@@ -729,9 +751,12 @@ Result<SequenceCache::Range> SequenceCache::reserve_range(const SequenceSchema& 
     }
     range.remaining_count =
         advance_counter(range.parameters, range.next_value, range.size, range.counter);
+    // A setval of the same statement can extend the range.
+    const std::int64_t final_value =
+        range.parameters.increment > 0 ? range.parameters.maximum : range.parameters.minimum;
     if (const std::optional<std::int64_t> rival_value = TRY(replaced_counters_.find_rival_value(
             transaction, sequence, spare_start ? spare_start->first_value : range.next_value,
-            range.counter.last_value))) {
+            calls_setval_ ? final_value : range.counter.last_value))) {
       spare_start.reset();
       range.counter.last_value = *rival_value;
       range.next_value = TRY(get_next_value(range.parameters, range.counter, sequence.name));

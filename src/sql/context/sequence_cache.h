@@ -172,6 +172,8 @@ class SequenceCache {
   // Fails if position, for the sequence target_id, may derive from an outdated value.
   Result<void> check_taken_values(Transaction& transaction, ObjectId target_id,
                                   SequencePosition position);
+  Result<void> check_private_block(Transaction& transaction, const SequenceSchema& sequence,
+                                   State& state, SequencePosition position);
   // Fails if position is behind a value that PostgreSQL's locks would have prevented.
   Result<void> check_migration_rivals(const SequenceSchema& sequence, State& state,
                                       SequencePosition position);

@@ -8,18 +8,23 @@
 namespace quorate {
 namespace {
 
-// Returns whether the relation has the same definition in both catalogs, and no other has taken its
-// name earlier in search_path.
+// Returns whether another relation has taken the name of object earlier in search_path.
+bool is_shadowed(const Catalog& old_catalog, const Catalog& catalog, const CatalogObject& object,
+                 const SearchPath& search_path) {
+  const ObjectId id = get_object_id(object);
+  const auto resolve_name = [&](const Catalog& source) -> ObjectId {
+    const auto relation = source.find_relation("", get_object_name(object), search_path);
+    return relation ? get_relation_id(*relation) : 0;
+  };
+  const ObjectId new_id = resolve_name(catalog);
+  return resolve_name(old_catalog) == id && new_id != 0 && new_id != id;
+}
+
 bool is_same_relation(const Catalog& old_catalog, const Catalog& catalog, ObjectId id,
                       const SearchPath& search_path) {
   const CatalogObject* const object = old_catalog.find_any_object(id);
-  if (object != catalog.find_any_object(id)) return false;
-  if (object == nullptr) return true;
-  const auto resolve_name = [&](const Catalog& source) -> ObjectId {
-    const auto relation = source.find_relation("", get_object_name(*object), search_path);
-    return relation ? get_relation_id(*relation) : 0;
-  };
-  return resolve_name(old_catalog) != id || resolve_name(catalog) == id;
+  return object == catalog.find_any_object(id) &&
+         (object == nullptr || !is_shadowed(old_catalog, catalog, *object, search_path));
 }
 
 template <typename Schema>
@@ -28,12 +33,15 @@ bool has_same_objects(const Catalog& old_catalog, const Catalog& catalog) {
 }
 
 // Returns whether the name of a sequence now belongs to another relation.
-bool has_replaced_sequence(const Catalog& old_catalog, const Catalog& catalog) {
+bool has_replaced_sequence(const Catalog& old_catalog, const Catalog& catalog,
+                           const SearchPath& search_path) {
   return std::ranges::any_of(
       old_catalog.list_objects<SequenceSchema>(), [&](const SequenceSchema* sequence) {
         const auto relation =
             catalog.find_relation(old_catalog.get_namespace_of(sequence->id), sequence->name);
-        return relation && get_relation_id(*relation) != sequence->id;
+        return (relation && get_relation_id(*relation) != sequence->id) ||
+               is_shadowed(old_catalog, catalog, *old_catalog.find_any_object(sequence->id),
+                           search_path);
       });
 }
 
@@ -53,7 +61,8 @@ Result<void> check_kept_catalog(SessionContext& context, const Plan& plan) {
   // A plan does not list the routines, types and sequences that it can reach.
   if (has_same_objects<RoutineSchema>(old_catalog, *catalog) &&
       has_same_objects<TypeSchema>(old_catalog, *catalog) &&
-      (!can_resolve_sequence_name(plan) || !has_replaced_sequence(old_catalog, *catalog)) &&
+      (!can_resolve_sequence_name(plan) ||
+       !has_replaced_sequence(old_catalog, *catalog, search_path)) &&
       std::ranges::all_of(plan.accesses, is_same, &RelationAccess::id) &&
       std::ranges::all_of(list_scanned_tables(plan), is_same, &TableSchema::id)) {
     return {};

@@ -87,6 +87,20 @@ class SnapshotScope {
     return true;
   }
 
+  // The caller interprets the rows of plan with the older catalog.
+  [[nodiscard]] Result<void> check_result_types(const Plan& plan) const {
+    const auto may_have_user_type = [](const ResultColumn& column) {
+      const TypeId type = get_scalar_type(column.type.get_declared_id());
+      return type == TypeId::kRecord || is_user_type(type);
+    };
+    if (old_catalog_->get_shared_part().get_change_count() ==
+            context_.catalog->get_shared_part().get_change_count() ||
+        std::ranges::none_of(plan.columns, may_have_user_type)) {
+      return {};
+    }
+    return make_conflict_error("a concurrent schema change");
+  }
+
  private:
   SessionContext& context_;
   int& depth_;
@@ -194,7 +208,10 @@ Result<NestedResult> NestedStatementExecutor::execute_statement(const NestedStat
   if (std::unique_ptr<Transaction> snapshot = TRY(open_snapshot_after_lock(plan.get())))
       [[unlikely]] {
     snapshot_scope.emplace(context_, std::move(snapshot), snapshot_depth_);
-    if (TRY(snapshot_scope->load_newer_catalog())) plan = TRY(prepare_portal(statement, portal));
+    if (TRY(snapshot_scope->load_newer_catalog())) {
+      plan = TRY(prepare_portal(statement, portal));
+      TRY(snapshot_scope->check_result_types(*plan->plan));
+    }
   }
   TRY(start_portal(plan, portal));
   if (statement.columns != nullptr) *statement.columns = portal.columns;
@@ -322,6 +339,10 @@ Result<void> NestedStatementExecutor::start_portal(const std::shared_ptr<CachedP
     return is_expression && !context_.needs_replay_entry()
                ? start_inline_query(plan, portal)
                : executor_.start_portal(portal, /*is_standalone=*/false);
+  }
+  if (plan && plan->plan->uses_snapshot() && lacks_own_snapshot() && snapshot_depth_ == 0 &&
+      !is_fetching_before_first_write(context_)) {
+    TRY(transactions_.begin_embedded_query());
   }
   if (plan && !plan->plan->is_writing) return start_inline_query(plan, portal);
   TRY(context_.check_writable("a statement that writes"));

@@ -272,11 +272,11 @@ Result<void> TransactionController::begin_table_lock() {
   return move_snapshot(/*may_share_sync_point=*/false);
 }
 
-Result<void> TransactionController::move_snapshot(bool may_share_sync_point) {
+Result<void> TransactionController::move_snapshot(bool may_share_sync_point, bool may_move) {
   context_.used_trees.retain_snapshot(*context_.transaction);
   const bool had_sync_point = state_.execution.has_sync_point;
   TRY(context_.transaction->begin_query(
-      {.may_move = may_move_snapshot(),
+      {.may_move = may_move && may_move_snapshot(),
        .shares_sync_point = may_share_sync_point && had_sync_point}));
   state_.execution.has_sync_point = true;
   return {};
@@ -286,6 +286,13 @@ Result<void> TransactionController::move_command_snapshot() {
   if (!is_interactive() || !get_options().is_read_committed) return {};
   if (context_.row_waiter != nullptr) TRY(portals_.buffer_running_portals());
   return move_snapshot(/*may_share_sync_point=*/true);
+}
+
+Result<void> TransactionController::begin_embedded_query() {
+  if (!state_.execution.has_writing_statement) return {};
+  TRY(begin_statement(StatementKind::kRead));
+  if (!is_interactive() || !get_options().is_read_committed) return {};
+  return move_snapshot(/*may_share_sync_point=*/true, /*may_move=*/false);
 }
 
 Result<void> TransactionController::record_plan(const Plan& plan) {

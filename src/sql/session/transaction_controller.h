@@ -63,6 +63,9 @@ class TransactionController {
   // Call after begin_statement for a command that follows a write, and reads tables without
   // begin_query. Under READ COMMITTED, moves the snapshot as begin_query does.
   Result<void> move_command_snapshot();
+  // Call before a query of a volatile routine that has to share the snapshot of its caller. After
+  // a write or lock, its reads are confirmed and validated like those of a further statement.
+  Result<void> begin_embedded_query();
 
   // Ends the reservation for a loser's retry if fingerprint, which identifies the current
   // statement, shows another transaction. begin_query calls this.
@@ -135,7 +138,7 @@ class TransactionController {
   // Returns whether no earlier or enclosing statement will read again.
   [[nodiscard]] bool may_move_snapshot() const;
   // Requires a READ COMMITTED transaction that has written. See Transaction::begin_query.
-  Result<void> move_snapshot(bool may_share_sync_point);
+  Result<void> move_snapshot(bool may_share_sync_point, bool may_move = true);
   void choose_conflict_policy(TransactionOptions& options);
   [[nodiscard]] bool confirms_after_execution(const CachedPlan& plan) const;
   Result<void> run_until_confirmed(absl::FunctionRef<Result<void>()> execute, bool may_repeat,

@@ -74,7 +74,6 @@ Result<Value> evaluate_type_is_visible(StatementContext& context, Arguments argu
 }
 
 Result<Value> evaluate_to_regtype(StatementContext& context, Arguments arguments) {
-  TRY(context.record_catalog_read());
   Result<Value> type = parse_text({kRegtype}, arguments[0].get_string(), context.evaluation);
   if (!type && (type.error()->code == ErrorCode::kUndefinedObject ||
                 type.error()->code == ErrorCode::kInvalidSchemaName)) {
@@ -355,8 +354,13 @@ Result<Value> return_null(StatementContext& /*context*/, Arguments /*arguments*/
 void add_overloads(SystemObjects& objects, const std::string& name,
                    std::initializer_list<std::initializer_list<TypeId>> overloads,
                    TypeId result_type, Implementation implementation) {
+  const auto evaluate = [implementation](StatementContext& context,
+                                         Arguments arguments) -> Result<Value> {
+    TRY(context.record_catalog_read());
+    return implementation(context, arguments);
+  };
   for (const std::initializer_list<TypeId> argument_types : overloads) {
-    SystemFunction function{.name = name, .result_type = {result_type}, .evaluate = implementation};
+    SystemFunction function{.name = name, .result_type = {result_type}, .evaluate = evaluate};
     for (const TypeId type : argument_types) {
       function.argument_types.push_back({type});
     }

@@ -86,14 +86,15 @@ Result<void> RowTransaction::confirm_tail_reads() {
 
 Result<void> RowTransaction::confirm_result(bool is_row_count) {
   if (!is_in_tail()) return {};
+  TRY(confirm_skipping_reads());
+  if (is_stale_) return make_stale_error();
+  TRY(confirm_tail_reads());
   // The replay compares the row count. A failure here would prevent it.
   if (is_row_count && is_loser_replayed_ && !omits_validation()) {
-    first_unconfirmed_read_.reset();
-    reads_.seal_reads();
+    has_outdated_writes_ |= std::exchange(is_stale_, false);
+    reads_outdated_write_ = false;
   }
-  TRY(confirm_skipping_reads());
-  TRY(confirm_tail_reads());
-  if (is_stale_) return make_stale_error();
+  if (is_stale_ || reads_outdated_write_) return make_stale_error();
   return {};
 }
 
