@@ -16,6 +16,9 @@ discarded entries. As a fenced node, it then refused the plan.
 The failure in the suite had another cause, in the script: storage-7 sometimes checkpoints the entries that the salvage discards, and is then rightly fenced.
 Of 24 runs, it was fenced in exactly the two in which its page files had changed.
 
+A third failure, `no remaining replica of segment 0 has the pages`, was an error of the script too. It waited 4 s for a checkpoint of storage-4, which can take 4.5 s.
+Without that wait, 4 of 4 runs failed so, and the refusal is right. The script now waits for the checkpoint's metric.
+
 ## Fix
 
 A node accepts a plan if that plan's restart is the reason for its fence. The plan's check of the held entries still applies.

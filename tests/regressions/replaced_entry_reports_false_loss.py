@@ -52,12 +52,21 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         def is_writer_up() -> bool:
             return cluster.get_nodes()["writer-1"]["state"] == "up"
 
+        def get_metric(node_name: str, metric_name: str) -> int:
+            return cluster.get_nodes()[node_name]["metrics"][metric_name]
+
         first, second, third = (cluster.open_connection(index) for index in range(3))
         first.execute("CREATE TABLE invoices (id int); INSERT INTO invoices VALUES (0)")
         # Its page is in segment 2, on storage-4 to storage-9.
         third.execute("CREATE TABLE payments (note text); INSERT INTO payments VALUES ('a')")
         second.execute("UPDATE payments SET note = 'b'")
         time.sleep(4)
+        # The copy of storage-4 will be the only replica of segment 0. The logs lose the entries
+        # that every node has checkpointed, so a salvage from an older copy is rightly refused.
+        applied_count = get_metric("storage-4", "applied_entries")
+        if not wait_until(
+                lambda: get_metric("storage-4", "checkpointed_entries") >= applied_count, 15):
+            raise RuntimeError("storage-4 has not written a checkpoint within 15 s")
         os.kill(nodes["storage-4"]["pid"], signal.SIGSTOP)
         time.sleep(0.05)
         shutil.copytree(directory / "storage-4", options.scratch_directory / "storage-4")
