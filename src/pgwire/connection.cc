@@ -18,6 +18,8 @@ namespace {
 constexpr Duration kHangUpTimeout = std::chrono::seconds(1);
 // A terminated connection waits for its commit, but only this long for a client that does not read.
 constexpr Duration kFinalOutputTimeout = std::chrono::seconds(2);
+// A shutdown waits this long for the next message of a client that is in its startup.
+constexpr Duration kRefusalTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -35,13 +37,15 @@ Connection::Connection(ConnectionEnvironment& environment, std::unique_ptr<Strea
             terminate(
                 make_error(ErrorCode::kConnectionFailure, "connection to client lost").value());
           }),
-      output_timer_(*environment.loop, [this] {
-        if (writer_.is_waiting_for_client()) {
-          stream_->close();
-        } else {
-          output_timer_.start(kFinalOutputTimeout);
-        }
-      }) {
+      output_timer_(*environment.loop,
+                    [this] {
+                      if (writer_.is_waiting_for_client()) {
+                        stream_->close();
+                      } else {
+                        output_timer_.start(kFinalOutputTimeout);
+                      }
+                    }),
+      refusal_timer_(*environment.loop, [this] { terminate(*refusal_); }) {
   stream_->set_hang_up_handler([this] { hang_up_timer_.start(kHangUpTimeout); });
 }
 
@@ -75,6 +79,12 @@ void Connection::cancel_statement() {
 }
 
 void Connection::terminate(const Error& error) {
+  // libpq tries its next host only after kUnavailable, and only in reply to its own message.
+  if (!session_ && error->code == ErrorCode::kAdminShutdown) {
+    refusal_ = make_error(ErrorCode::kUnavailable, "{}", error->message).value();
+    refusal_timer_.start(kRefusalTimeout);
+    return;
+  }
   if (!reader_.get_failure()) output_timer_.start(kFinalOutputTimeout);
   reader_.fail(error);
   stream_->close_input();
@@ -91,6 +101,7 @@ Result<ConnectionState> Connection::serve_startup() {
     environment_.registry.cancel_statement(*key);
     return ConnectionState::kEnded;
   }
+  if (refusal_) return Failure(*refusal_);
   auto& options = std::get<SessionOptions>(request);
   const Result<void> login = environment_.authenticator.authenticate(options, reader_, writer_);
   // A client that has no password yet disconnects, and then asks its user for one.
@@ -131,7 +142,10 @@ Result<void> Connection::start_session(SessionOptions options) {
   options.client_address = stream_->get_peer_host();
   options.close_connection = std::bind_front(&Connection::terminate, this);
   options.announce_notifications = [this] { announce_notifications(); };
-  session_ = TRY(Session::create(*environment_.database, result_encoder_, options));
+  std::unique_ptr<Session> session =
+      TRY(Session::create(*environment_.database, result_encoder_, options));
+  if (refusal_) return Failure(*refusal_);
+  session_ = std::move(session);
   std::move(release_session).Cancel();
   result_encoder_.set_context(session_->get_evaluation_context());
   writer_.add_message(BackendType::kBackendKeyData, [this](std::string& output) {

@@ -63,6 +63,10 @@ class Connection {
   CancelKey cancel_key_;
   StatementTimer hang_up_timer_;
   StatementTimer output_timer_;
+  // Set by a shutdown before the session has started. The startup continues until the client can
+  // receive it, or until refusal_timer_ expires.
+  std::optional<Error> refusal_;
+  StatementTimer refusal_timer_;
   // Null until the client has authenticated.
   std::unique_ptr<Session> session_;
   std::optional<CommandLoop> commands_;

@@ -27,6 +27,12 @@ constexpr std::size_t kSpareConnectionCount = 5'000;
 // A large pool takes less CPU time on fewer threads. See journal/decisions/committer.md.
 constexpr std::size_t kConnectionsPerExtraThread = 2;
 
+Error make_shutdown_error() {
+  return make_error(ErrorCode::kAdminShutdown,
+                    "terminating connection because the writer is shutting down")
+      .value();
+}
+
 // What the server keeps for each thread that serves connections.
 struct ConnectionThread {
   ConnectionThread(Database& database, ConnectionRegistry& registry,
@@ -110,10 +116,7 @@ class Server::State {
   void shut_down() {
     is_shutting_down_ = true;
     close_listener();
-    registry_.terminate_connections(
-        make_error(ErrorCode::kAdminShutdown,
-                   "terminating connection because the writer is shutting down")
-            .value());
+    registry_.terminate_connections(make_shutdown_error());
   }
 
   [[nodiscard]] std::size_t get_connection_count() const {
@@ -124,7 +127,7 @@ class Server::State {
  private:
   void poll_availability() {
     if (is_shutting_down_) return;
-    const bool is_available = transaction_manager_.is_available();
+    const bool is_available = transaction_manager_.can_commit();
     if (is_available) last_available_time_ = loop_.get_time();
     admission_.outage_duration = loop_.get_time() - last_available_time_;
     if (!is_available) {
@@ -186,11 +189,8 @@ class Server::State {
       const auto connection = thread.connections.emplace(
           thread.connections.end(), thread.environment, create_stream(*thread.environment.loop));
       // A shutdown that began before the connection was registered has not terminated it.
-      if (is_shutting_down_) {
-        thread.remove_connection(connection);
-      } else {
-        thread.serve_connection(connection);
-      }
+      if (is_shutting_down_) connection->terminate(make_shutdown_error());
+      thread.serve_connection(connection);
     });
   }
 

@@ -1,12 +1,14 @@
 #include "platform/tcp.h"
 
 #include <arpa/inet.h>
+#include <linux/filter.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
+#include <array>
 #include <future>
 #include <limits>
 #include <thread>
@@ -125,6 +127,19 @@ Result<FileDescriptor> create_listening_socket(const addrinfo& endpoint) {
   return descriptor;
 }
 
+// The clients repeat a dropped SYN, and are then refused. The filter is inherited only by
+// connections that are being established, which receive no further SYN.
+void drop_connection_requests(const FileDescriptor& listener) {
+  constexpr std::uint32_t kFlagsOffset = offsetof(tcphdr, th_flags);
+  std::array<sock_filter, 4> instructions{
+      {{.code = BPF_LD | BPF_B | BPF_ABS, .k = kFlagsOffset},
+       {.code = BPF_JMP | BPF_JSET | BPF_K, .jt = 0, .jf = 1, .k = TH_SYN},
+       {.code = BPF_RET | BPF_K, .k = 0},
+       {.code = BPF_RET | BPF_K, .k = std::numeric_limits<std::uint32_t>::max()}}};
+  const sock_fprog program{.len = instructions.size(), .filter = instructions.data()};
+  setsockopt(listener.get_number(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program);
+}
+
 class SocketListener final : public TcpListener {
  public:
   SocketListener(EpollEventLoop& loop, SocketAddress address, TlsContext tls, PeerKind peer_kind)
@@ -163,7 +178,15 @@ class SocketListener final : public TcpListener {
     return status;
   }
 
-  void close() override { acceptor_ = nullptr; }
+  // The kernel would reset the connections that it has established, and libpq does not try its
+  // next host after a reset.
+  void close() override {
+    const std::shared_ptr<Acceptor> acceptor = std::exchange(acceptor_, nullptr);
+    if (acceptor == nullptr) return;
+    drop_connection_requests(acceptor->descriptor);
+    while (try_accept(*acceptor) || errno == ECONNABORTED) {
+    }
+  }
 
   [[nodiscard]] bool is_open() const override { return acceptor_ != nullptr; }
 
@@ -183,16 +206,22 @@ class SocketListener final : public TcpListener {
     });
   }
 
+  // Sets errno if it returns false.
+  bool try_accept(Acceptor& acceptor) {
+    const int number = accept4(acceptor.descriptor.get_number(), nullptr, nullptr, kSocketFlags);
+    if (number < 0) return false;
+    acceptor.handler([descriptor = FileDescriptor(number), peer_kind = peer_kind_,
+                      tls = tls_](EventLoop& loop) mutable {
+      return create_tcp_stream(dynamic_cast<EpollEventLoop&>(loop), std::move(descriptor),
+                               peer_kind, tls, TlsRole::kServer);
+    });
+    return true;
+  }
+
   void accept_connections(Acceptor& acceptor) {
     acceptor.is_scheduled = false;
     for (int count = 0; count < kMaxAcceptsPerIteration; ++count) {
-      const int number = accept4(acceptor.descriptor.get_number(), nullptr, nullptr, kSocketFlags);
-      if (number >= 0) {
-        acceptor.handler([descriptor = FileDescriptor(number), peer_kind = peer_kind_,
-                          tls = tls_](EventLoop& loop) mutable {
-          return create_tcp_stream(dynamic_cast<EpollEventLoop&>(loop), std::move(descriptor),
-                                   peer_kind, tls, TlsRole::kServer);
-        });
+      if (try_accept(acceptor)) {
         if (acceptor_.get() != &acceptor) return;
       } else if (errno == EAGAIN) {
         return;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/codec.h"
 #include "base/probe.h"
 #include "platform/tcp.h"
 
@@ -178,14 +179,23 @@ void TcpNetwork::compare_tzdata_versions(const Peer& peer, const std::string& pe
       peer.name, peer_version, local_version);
 }
 
-Result<std::string> TcpNetwork::exchange_greetings(FramedStream& stream) {
+Result<TcpNetwork::Greeting> TcpNetwork::exchange_greetings(const Peer& peer,
+                                                            FramedStream& stream) {
   if (admission_ == nullptr) return {};
-  TRY(stream.write_frame(admission_->create_greeting()));
-  return std::string(TRY(stream.read_frame(kMaxGreetingBytes, kConfirmationTimeout)));
+  TRY(stream.write_frame(encode(Greeting{process_start_time_, peer.get_connected_start_time(),
+                                         admission_->create_greeting()})));
+  return decode<Greeting>(TRY(stream.read_frame(kMaxGreetingBytes, kConfirmationTimeout)));
 }
 
-Result<void> TcpNetwork::check_admission(const Peer& peer, std::string_view greeting) {
-  return admission_ == nullptr ? Result<void>() : admission_->admit_peer(peer.id, greeting);
+// Two processes would otherwise replace each other's connections forever. A silent one loses its
+// connection after PeerLink::kMaxSilentTicks.
+Result<void> TcpNetwork::check_admission(const Peer& peer, const Greeting& greeting) {
+  if (admission_ == nullptr) return {};
+  TRY(admission_->admit_peer(peer.id, greeting.admission_greeting));
+  const bool is_replaced = greeting.connected_start_time > process_start_time_;
+  if (!is_replaced && peer.get_connected_start_time() <= greeting.process_start_time) return {};
+  return make_error(ErrorCode::kConnectionFailure, "a later process of {} is connected",
+                    is_replaced ? credentials_.local_name : peer.name);
 }
 
 // If both nodes connect at once, the one with the lower id chooses a connection, and confirms it
@@ -193,16 +203,19 @@ Result<void> TcpNetwork::check_admission(const Peer& peer, std::string_view gree
 // cast suspicion on a healthy writer.
 Result<void> TcpNetwork::serve_peer(Peer& peer, NodeConnection connection) {
   FramedStream& stream = connection.stream;
-  const std::string greeting = TRY(exchange_greetings(stream));
+  const Greeting greeting = TRY(exchange_greetings(peer, stream));
   TRY(check_admission(peer, greeting));
+  const bool is_duplicate =
+      peer.link.is_connected() && peer.process_start_time == greeting.process_start_time;
   const bool is_confirmed = credentials_.local_id < peer.id
-                                ? !peer.link.is_connected() && stream.write_frame({})
+                                ? !is_duplicate && stream.write_frame({})
                                 : stream.read_frame(0, kConfirmationTimeout).has_value();
   if (!is_confirmed) return {};
   // disconnect_peer has no effect on a connection that is waiting for its confirmation.
   TRY(check_admission(peer, greeting));
   spdlog::info("connected to {} with protocol version {}", peer.name, connection.protocol_version);
   compare_tzdata_versions(peer, connection.peer_tzdata_version);
+  peer.process_start_time = greeting.process_start_time;
   const Error cause = peer.link.serve(std::move(stream), fibers_, *receiver_);
   spdlog::info("disconnected from {}: {}", peer.name, cause->message);
   peer.disconnect_time = loop_.get_time();

@@ -36,7 +36,8 @@ class PeerAdmission {
 // A Network with one TCP connection for each pair of nodes. The node with the lower id opens and
 // reopens it. The other node does so only after a delay, which suffices for a pair of which only
 // one knows the other's address. Any node with valid credentials may connect and be replied to,
-// unless a PeerAdmission refuses it. The same port serves control requests.
+// unless a PeerAdmission refuses it. Of two processes of one node, the one that started later keeps
+// the connection. The same port serves control requests.
 class TcpNetwork final : public Network {
  public:
   // Returns the reply to one request. Runs on a fiber of its own, which it may suspend.
@@ -69,15 +70,29 @@ class TcpNetwork final : public Network {
     // Whether a fiber runs maintain_connection.
     bool is_maintained = false;
     MonotonicTime disconnect_time;
+    // That of the process to which link is or was last connected.
+    std::int64_t process_start_time = 0;
     PeerLink link;
+
+    // Returns 0 without a connection.
+    [[nodiscard]] std::int64_t get_connected_start_time() const {
+      return link.is_connected() ? process_start_time : 0;
+    }
+  };
+
+  struct Greeting {
+    std::int64_t process_start_time = 0;
+    // That of the process of the receiver's node to which the sender is connected, or 0.
+    std::int64_t connected_start_time = 0;
+    std::string admission_greeting;
   };
 
   Peer& get_or_add_peer(NodeId id);
   void send_to_self(std::string_view message);
   void maintain_connection(Peer& peer);
   Result<void> handle_accepted_stream(FramedStream stream);
-  Result<std::string> exchange_greetings(FramedStream& stream);
-  Result<void> check_admission(const Peer& peer, std::string_view greeting);
+  Result<Greeting> exchange_greetings(const Peer& peer, FramedStream& stream);
+  Result<void> check_admission(const Peer& peer, const Greeting& greeting);
   [[nodiscard]] bool is_certificate_of(NodeId node, const std::string& common_name) const;
   void compare_tzdata_versions(const Peer& peer, const std::string& peer_version) const;
   Result<void> serve_peer(Peer& peer, NodeConnection connection);
@@ -85,6 +100,8 @@ class TcpNetwork final : public Network {
 
   EpollEventLoop& loop_;
   Credentials credentials_;
+  // On this machine's clock. Any order of two processes will do, as long as all nodes agree on it.
+  std::int64_t process_start_time_ = loop_.get_system_time().time_since_epoch().count();
   // Entries are never erased, because fibers refer to them.
   absl::flat_hash_map<NodeId, std::unique_ptr<Peer>> peers_;
   MessageReceiver* receiver_ = nullptr;

@@ -10,6 +10,8 @@ constexpr Duration kTimeSlice = std::chrono::microseconds(500);
 constexpr Duration kAvailabilityTimeout = std::chrono::seconds(2);
 // Enough for one election and sync_logs round after a pause of this process.
 constexpr std::uint64_t kMinWaitTicks = 10;
+// Enough for the report of a storage node that has just recovered.
+constexpr std::uint64_t kQuorumWaitTicks = 25;
 // The process exits 5 s after SIGTERM, and must have reported an unknown outcome by then.
 constexpr Duration kShutdownTimeout = std::chrono::seconds(4);
 
@@ -19,6 +21,10 @@ Failure make_unavailable_error() {
 }
 
 }  // namespace
+
+Failure make_no_quorum_error() {
+  return make_error(ErrorCode::kUnavailable, "no write quorum; nothing was written");
+}
 
 void ClientFiber::set_interrupt(std::optional<Error> error) {
   if (!error) {
@@ -59,6 +65,18 @@ Result<void> ClientFiber::wait_until_available() {
   }));
   if (!writer_.is_available()) return make_unavailable_error();
   return {};
+}
+
+Result<void> ClientFiber::wait_for_quorum(absl::FunctionRef<bool(const WriterHealth&)> has_quorum) {
+  const WriterHealth& health = writer_.get_health();
+  if (health.has_all_quorums() || has_quorum(health)) return {};
+  const NodeContext& context = writer_.get_context();
+  const std::uint64_t timeout_tick = context.get_tick_count() + kQuorumWaitTicks;
+  TRY(wait_interruptibly(writer_.get_progress_waiters(), [&] {
+    return has_quorum(health) || context.get_tick_count() >= timeout_tick;
+  }));
+  if (has_quorum(health)) return {};
+  return make_no_quorum_error();
 }
 
 Result<OpenSnapshot> ClientFiber::open_snapshot(bool includes_pending_commits) {

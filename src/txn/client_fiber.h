@@ -11,6 +11,8 @@ namespace quorate {
 
 class ReadView;
 
+Failure make_no_quorum_error();
+
 // The fiber on which one runner's transactions execute: how it waits, yields and is interrupted.
 // The functions that take a WaitList require the writer's lock.
 class ClientFiber {
@@ -68,6 +70,10 @@ class ClientFiber {
 
   // Waits briefly for a writer that is recovering. Fails with kUnavailable.
   Result<void> wait_until_available();
+
+  // Waits briefly for a quorum that WriterHealth reports as lost, while has_quorum is false. Fails
+  // with kUnavailable. Requires the writer's lock.
+  Result<void> wait_for_quorum(absl::FunctionRef<bool(const WriterHealth&)> has_quorum);
 
   // Like wait_until_available, and then opens a snapshot.
   Result<OpenSnapshot> open_snapshot(bool includes_pending_commits = false);

@@ -39,7 +39,7 @@ EngineStatus Engine::get_status() const {
 std::optional<std::string> Engine::find_commit_obstacle() const {
   if (const std::optional<Halt>& halt = get_history_guard().get_halt()) return halt->description;
   if (!writer_.is_available()) return "waiting for a storage quorum";
-  return storage_monitor_.find_commit_obstacle();
+  return writer_.get_health().find_commit_obstacle();
 }
 
 std::unique_ptr<TransactionRunner> Engine::create_runner() {

@@ -4,7 +4,6 @@
 #include "txn/maintenance/membership_controller.h"
 #include "txn/maintenance/shard_compactor.h"
 #include "txn/maintenance/tree_maintainer.h"
-#include "writer/storage_monitor.h"
 
 namespace quorate {
 
@@ -57,6 +56,9 @@ class Engine final : public TransactionManager, private Writer::Observer {
 
   std::unique_ptr<TransactionRunner> create_runner() override;
   [[nodiscard]] bool is_available() const override;
+  [[nodiscard]] bool can_commit() const override {
+    return is_available() && writer_.get_health().can_commit();
+  }
   [[nodiscard]] WriterEpoch get_writer_epoch() const override {
     return {.slot = writer_.get_slot(), .epoch = writer_.get_epoch()};
   }
@@ -82,7 +84,6 @@ class Engine final : public TransactionManager, private Writer::Observer {
     services_.row_turns.handle(sender, std::move(reply));
   }
   void handle(NodeId sender, MemberStatus status) override {
-    storage_monitor_.record_status(sender, status);
     if (status.has_lagging_peer) services_.spills.record_replica_lag();
     if (status.free_space == FreeSpace::kBelowReserve) {
       writer_.expire_snapshots(guaranteed_snapshot_age_);
@@ -98,7 +99,6 @@ class Engine final : public TransactionManager, private Writer::Observer {
 
   Duration guaranteed_snapshot_age_;
   Writer writer_;
-  StorageMonitor storage_monitor_{writer_.get_context(), writer_.get_slot()};
   TransactionServices services_;
   // Last, so that their fibers are unwound first.
   TreeMaintainer maintainer_;

@@ -23,6 +23,14 @@ Failure make_unknown_outcome_error(std::string_view cause) {
   return make_error(ErrorCode::kOutcomeUnknown, "the outcome of the commit is unknown: {}", cause);
 }
 
+bool has_quorums(const WriterHealth& health, const WriteSet& write_set,
+                 std::optional<Slot> winner_slot) {
+  return (!winner_slot || health.has_log_quorum(*winner_slot)) &&
+         std::ranges::all_of(write_set.pages, [&](const PageAccess& access) {
+           return health.can_commit_to(get_segment(access.page));
+         });
+}
+
 }  // namespace
 
 Result<Runner::Outcome> Runner::try_commit(PreparedAttempt& prepared, RetryState& retry_state,
@@ -45,13 +53,18 @@ Result<Runner::Outcome> Runner::try_commit(PreparedAttempt& prepared, RetryState
     PROBE("feed.waited_for_speculation");
     TRY(wait_for_predecessors(attempt.predecessors));
   }
-  if (outcome) return std::move(*outcome);
-
-  if (row_waiter_) row_waiter_->record_attempt(prepared.attempt);
-  outcome = TRY(finish_commit(prepared.attempt, predecessors));
-  if (outcome->kind != kCommitted) {
-    record_unconfirmed_loss(prepared, *outcome);
-  } else if (!prepared.splits.empty()) {
+  if (!outcome) {
+    if (row_waiter_) row_waiter_->record_attempt(prepared.attempt);
+    outcome = TRY(finish_commit(prepared.attempt, predecessors));
+    if (outcome->kind != kCommitted) record_unconfirmed_loss(prepared, *outcome);
+  }
+  if (!outcome->get_lost_pages().empty()) {
+    // Without a quorum, the winner stays undecided, and every retry would lose to it again.
+    writer_.get_monitor().hold();
+    TRY(fiber_.wait_for_quorum([&](const WriterHealth& health) {
+      return has_quorums(health, attempt, outcome->reason.conflicting_slot);
+    }));
+  } else if (outcome->kind == kCommitted && !prepared.splits.empty()) {
     writer_.get_monitor().dispatch_task(
         [&maintenance = services_.maintenance, splits = std::move(prepared.splits)]() mutable {
           for (Separator& split : splits) {

@@ -234,7 +234,7 @@ Failure Runner::make_loss_error(const Outcome& outcome) const {
                                  : outcome.reason;
   switch (reason.cause) {
     case AbortCause::kNoQuorum:
-      return make_error(ErrorCode::kUnavailable, "no write quorum; nothing was written");
+      return make_no_quorum_error();
     case AbortCause::kPredecessorAborted:
       return make_conflict_error("the abort of a transaction that this one followed");
     case AbortCause::kSchemaChanged:

@@ -173,6 +173,8 @@ class TransactionManager {
 
   // Returns whether transactions can start now.
   [[nodiscard]] virtual bool is_available() const = 0;
+  // Like is_available, but also false while storage serves reads and refuses every write.
+  [[nodiscard]] virtual bool can_commit() const = 0;
 
   // A transaction can commit only in the epoch in which its execution began.
   [[nodiscard]] virtual WriterEpoch get_writer_epoch() const = 0;

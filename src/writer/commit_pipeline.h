@@ -60,6 +60,8 @@ class CommitPipeline final : private VoteRound::Observer {
 
   [[nodiscard]] const RecentWrites& get_recent_writes() const { return recent_writes_; }
 
+  [[nodiscard]] bool has_overdue_entry() const { return has_epoch_ && appender_.has_timed_out(); }
+
   // Requires that everything before the chosen marker is applied.
   void start_epoch(const EntryHeader& marker, std::int64_t previous_process_time);
   // The appended attempts keep waiting for their outcome, which the log will show.

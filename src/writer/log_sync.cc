@@ -5,7 +5,6 @@ namespace {
 
 constexpr std::uint64_t kMaxOutstandingRoundCount = 8;
 constexpr std::size_t kMaxAnsweredRoundCount = 64;
-constexpr std::uint64_t kQuorumTimeoutTicks = 25;
 
 }  // namespace
 
@@ -41,9 +40,7 @@ void LogSync::handle_membership_change() {
 }
 
 void LogSync::tick() {
-  if (!context_.is_heartbeat_tick()) return;
-  prober_.start_round();
-  lacks_segment_links_ = has_unlinked_segment();
+  if (context_.is_heartbeat_tick()) prober_.start_round();
 }
 
 NodeSet LogSync::get_answering_nodes(std::uint64_t max_silent_ticks) const {
@@ -55,29 +52,8 @@ NodeSet LogSync::get_answering_nodes(std::uint64_t max_silent_ticks) const {
   return nodes;
 }
 
-// Votes are never relayed. A segment whose replicas are down does not count, because no other
-// writer has its quorum either.
-bool LogSync::has_unlinked_segment() const {
-  const Placement& placement = context_.get_placement();
-  const NodeSet answering_nodes = get_answering_nodes(kQuorumTimeoutTicks);
-  NodeSet running_nodes = answering_nodes;
-  for (const NodeId node : placement.get_storage_nodes()) {
-    if (context_.get_router().find_relay(node)) running_nodes.set(get_node_index(node));
-  }
-  if (answering_nodes == running_nodes) return false;
-  for (std::uint32_t segment = 0; segment < placement.get_segment_count(); ++segment) {
-    const NodeSet& replicas = placement.get_page_nodes(get_first_page(segment));
-    if ((replicas & answering_nodes).count() < kQuorum &&
-        (replicas & running_nodes).count() >= kQuorum) {
-      return true;
-    }
-  }
-  return false;
-}
-
 bool LogSync::has_quorum() const {
-  return !lacks_segment_links_ && last_answer_tick_ &&
-         context_.get_tick_count() - *last_answer_tick_ <= kQuorumTimeoutTicks;
+  return last_answer_tick_ && context_.get_tick_count() - *last_answer_tick_ <= kQuorumTimeoutTicks;
 }
 
 void LogSync::handle(NodeId sender, const SyncReply& reply) {

@@ -12,6 +12,8 @@ namespace quorate {
 // before they started. One round serves every caller that asked before it.
 class LogSync {
  public:
+  static constexpr std::uint64_t kQuorumTimeoutTicks = 25;
+
   LogSync(NodeContext& context, BatchTimer& batch_timer, ReplicaRanking& ranking,
           LogApplier& applier, Task on_completion);
 
@@ -32,8 +34,7 @@ class LogSync {
   // Returns how long the last completed round took.
   [[nodiscard]] Duration get_lag() const { return lag_; }
 
-  // Returns whether four replicas of every log in use have answered recently, and no failed link of
-  // this writer takes away the quorum of a segment.
+  // Returns whether four replicas of every log in use have answered recently.
   [[nodiscard]] bool has_quorum() const;
 
   // Returns the storage nodes that have replied within max_silent_ticks.
@@ -47,7 +48,6 @@ class LogSync {
   void handle(NodeId sender, const SyncReply& reply);
 
  private:
-  [[nodiscard]] bool has_unlinked_segment() const;
   void start_requested_round();
   void handle_targets(const SyncTargets& targets);
 
@@ -62,7 +62,6 @@ class LogSync {
   std::optional<std::uint64_t> last_answer_tick_;
   // Per node, when its last reply arrived.
   NodeArray<std::uint64_t> reply_ticks_;
-  bool lacks_segment_links_ = false;
   std::uint64_t completed_round_ = 0;
   MonotonicTime completed_start_time_;
   Duration lag_{};

@@ -25,6 +25,8 @@ std::optional<Slot> Speculations::find_author(PageId page) const {
 }
 
 void Speculations::start(const TurnNotice& notice) {
+  // Its author may have no quorum, and each further speculation would cost a retry.
+  if (notice.author >= kSlotCount || notice.attempt <= overdue_attempts_.at(notice.author)) return;
   const CommittedPage* const base = cache_.find_newest(notice.page);
   if (base == nullptr || !base->image->is_leaf() || notice.redo_base_version != base->version ||
       !undecided_.find_accesses(notice.page).empty()) {
@@ -45,6 +47,7 @@ void Speculations::start(const TurnNotice& notice) {
   undecided_.add(attempt);
   pages_[notice.page] = {.attempt = attempt,
                          .author = notice.author,
+                         .author_attempt = notice.attempt,
                          .base_version = base->version,
                          .version = notice.version,
                          .timeout_tick = context_.get_tick_count() + kTimeoutTicks};
@@ -121,6 +124,8 @@ void Speculations::tick() {
       continue;
     }
     PROBE("speculation.timed_out");
+    std::optional<AttemptId>& overdue = overdue_attempts_.at(speculation->second.author);
+    overdue = std::max(overdue, speculation->second.author_attempt);
     speculation = end_speculation(speculation, /*is_confirmed=*/false);
   }
 }

@@ -47,6 +47,7 @@ class Speculations {
   struct Speculation {
     MutableAttemptRef attempt;
     Slot author = 0;
+    std::optional<AttemptId> author_attempt;
     PageVersion base_version = 0;
     PageVersion version = 0;
     std::uint64_t timeout_tick = 0;
@@ -59,6 +60,8 @@ class Speculations {
   PageCache& cache_;
   UndecidedPages& undecided_;
   Pages pages_;
+  // Per author, the last attempt on which a speculation has timed out.
+  std::array<std::optional<AttemptId>, kSlotCount> overdue_attempts_;
   // Since the last take_has_ended.
   std::vector<AttemptRef> ended_;
   // The speculations of the last take_has_ended, and the attempts found to depend on them.

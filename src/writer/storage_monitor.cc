@@ -22,6 +22,17 @@ void StorageMonitor::record_status(NodeId sender, const MemberStatus& status) {
   });
 }
 
+NodeSet StorageMonitor::select_nodes(std::uint64_t NodeState::* expiry,
+                                     std::uint64_t max_age_ticks) const {
+  NodeSet nodes;
+  for (const auto& [id, node] : nodes_) {
+    nodes.set(get_node_index(id),
+              node.*expiry > 0 &&
+                  context_.get_tick_count() + kReportLifetimeTicks <= node.*expiry + max_age_ticks);
+  }
+  return nodes;
+}
+
 template <typename Predicate>
 std::size_t StorageMonitor::count_nodes(const ReplicaSet& nodes, Predicate is_counted) const {
   return std::ranges::count_if(

@@ -9,8 +9,7 @@
 
 namespace quorate {
 
-// Tells from the storage nodes' reports whether this writer can commit. The answer is for
-// operators and load balancers; no transaction depends on it.
+// Tells from the storage nodes' reports whether this writer can commit.
 class StorageMonitor {
  public:
   StorageMonitor(const NodeContext& context, Slot slot) : context_(context), slot_(slot) {}
@@ -19,6 +18,14 @@ class StorageMonitor {
 
   // Returns why some commits cannot succeed, or nothing if all can.
   [[nodiscard]] std::optional<std::string> find_commit_obstacle() const;
+
+  // Return the nodes that have reported that capability within max_age_ticks.
+  [[nodiscard]] NodeSet get_voting_nodes(std::uint64_t max_age_ticks) const {
+    return select_nodes(&NodeState::voting_expiry, max_age_ticks);
+  }
+  [[nodiscard]] NodeSet get_appending_nodes(std::uint64_t max_age_ticks) const {
+    return select_nodes(&NodeState::appending_expiry, max_age_ticks);
+  }
 
  private:
   // Each capability counts until the given tick, so that brief back pressure does not show.
@@ -29,6 +36,8 @@ class StorageMonitor {
     std::vector<SegmentId> incomplete_segments;
   };
 
+  [[nodiscard]] NodeSet select_nodes(std::uint64_t NodeState::* expiry,
+                                     std::uint64_t max_age_ticks) const;
   template <typename Predicate>
   [[nodiscard]] std::size_t count_nodes(const ReplicaSet& nodes, Predicate is_counted) const;
 

@@ -71,9 +71,13 @@ bool Writer::is_available() const {
   return context_.get_time() <= get_availability_deadline();
 }
 
-MonotonicTime Writer::get_availability_deadline() const {
-  if (phase_ != Phase::kOpen || !applier_.is_consistent()) return MonotonicTime::min();
+MonotonicTime Writer::get_staleness_deadline() const {
+  if (!applier_.is_consistent()) return MonotonicTime::min();
   return sync_.get_completed_start_time() + kMaxStaleness;
+}
+
+MonotonicTime Writer::get_availability_deadline() const {
+  return phase_ == Phase::kOpen ? get_staleness_deadline() : MonotonicTime::min();
 }
 
 ReadState Writer::get_read_state() const {
@@ -114,7 +118,10 @@ void Writer::handle_message(NodeId sender, std::string_view encoded) {
           [&](RowQueueReply& reply) { observer_.handle(sender, std::move(reply)); },
           [&](WatchReply& reply) { watcher_.handle(sender, std::move(reply)); },
           [&](ForeignAbortNotice& notice) { pipeline_.handle(notice); },
-          [&](MemberStatus& status) { observer_.handle(sender, std::move(status)); },
+          [&](MemberStatus& status) {
+            health_.record_status(sender, status);
+            observer_.handle(sender, std::move(status));
+          },
           [&](SnapshotHold& hold) { observer_.handle(sender, hold); },
           [&](EpochReply& reply) { election_.handle(sender, reply); },
           [&](RegistrationReply& reply) { election_.handle(sender, reply); },
@@ -147,23 +154,35 @@ void Writer::tick() {
   }
   sync_points_.tick();
   sync_.tick();
-  // A writer that cannot hear a quorum lets its epoch be closed, which releases its votes.
-  if (sync_.has_quorum()) {
-    if (phase_ == Phase::kElecting) {
-      election_.start();
-    } else if (context_.is_heartbeat_tick()) {
-      send_heartbeat();
-    }
-  }
+  health_.tick(/*is_current=*/context_.get_time() <= get_staleness_deadline(),
+               pipeline_.has_overdue_entry());
+  maintain_epoch();
   if (context_.is_heartbeat_tick()) {
     send_snapshot_hold();
     watcher_.handle_heartbeat(sync_.get_next_round());
   }
   election_.tick();
-  pipeline_.tick(sync_.has_quorum(), sync_.get_answering_nodes(kSilentReplicaTicks));
+  pipeline_.tick(sync_.has_quorum() && !health_.must_give_up_epoch(),
+                 sync_.get_answering_nodes(kSilentReplicaTicks));
   if (is_available()) last_available_time_ = context_.get_time();
   progress_waiters_.notify_all();
   observer_.tick();
+}
+
+// A writer that cannot serve lets its epoch be closed, which releases its votes, claims and locks.
+void Writer::maintain_epoch() {
+  if (health_.must_give_up_epoch() ||
+      (phase_ == Phase::kElecting && health_.lacks_registry_links())) {
+    PROBE("writer.gave_up_epoch");
+    election_.cancel();
+    return;
+  }
+  if (!sync_.has_quorum()) return;
+  if (phase_ == Phase::kElecting) {
+    election_.start();
+  } else if (context_.is_heartbeat_tick()) {
+    send_heartbeat();
+  }
 }
 
 void Writer::send_heartbeat() {
@@ -250,6 +269,8 @@ void Writer::apply_entry(Slot slot, LogEntry& entry) {
 
 void Writer::skip_entries(Slot slot, const EntryHeader& header) {
   optimistic_writes_.record_skipped_entries(++applied_count_);
+  // Whole epochs may have been skipped.
+  if (open_epochs_.at(slot) == 0) open_epochs_.at(slot).reset();
   record_ended_epoch(slot, header);
   cache_.clear();
   page_fetcher_.detach_loads();
@@ -270,10 +291,13 @@ void Writer::record_ended_epoch(Slot slot, const EntryHeader& header) {
   const bool is_closed = header.kind == EntryKind::kCloseMarker;
   const std::optional<Epoch> open_epoch =
       std::exchange(open_epochs_.at(slot), is_closed ? 0 : header.position.epoch);
-  // A log that is closed when this process first reads it may have been closed just now.
-  const bool has_ended = open_epoch ? *open_epoch != 0 && *open_epoch < header.position.epoch
-                                    : is_closed && !get_writer_name(slot).empty();
-  if (has_ended && slot != slot_) ended_epoch_expiry_ = context_.get_time() + kMaxStaleness;
+  // The epoch in which this process first reads a log may have replaced another one just now.
+  const bool may_have_predecessor =
+      is_closed ? !get_writer_name(slot).empty() : header.position.epoch > 1;
+  const bool has_ended =
+      open_epoch ? *open_epoch != 0 && *open_epoch < header.position.epoch : may_have_predecessor;
+  // An epoch of this writer's own slot can be that of another process.
+  if (has_ended) ended_epoch_expiry_ = context_.get_time() + kMaxStaleness;
 }
 
 bool Writer::is_acknowledged_by_all(EntryId entry, MonotonicTime chosen_time) const {

@@ -9,6 +9,7 @@
 #include "writer/optimistic_writes.h"
 #include "writer/page_reader.h"
 #include "writer/sync_points.h"
+#include "writer/writer_health.h"
 
 namespace quorate {
 
@@ -68,6 +69,9 @@ class Writer final : private MessageReceiver,
   // Returns when is_available was last seen to hold, or the start time.
   [[nodiscard]] MonotonicTime get_last_available_time() const { return last_available_time_; }
 
+  // Only WriterHealth::can_commit may be called without the lock.
+  [[nodiscard]] const WriterHealth& get_health() const { return health_; }
+
   // The epoch that the writer holds or last held. Needs no lock.
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }
 
@@ -122,6 +126,7 @@ class Writer final : private MessageReceiver,
   void handle_membership_change();
   void handle_status(NodeId sender, const LogStatusReport& report);
   void tick();
+  void maintain_epoch();
   void send_heartbeat();
   void send_snapshot_hold();
 
@@ -145,6 +150,8 @@ class Writer final : private MessageReceiver,
   void handle_attempt_changes() override { observer_.handle_page_changes(); }
 
   [[nodiscard]] ReadState get_read_state() const override;
+  // Returns until when the applied snapshot is recent enough (S4).
+  [[nodiscard]] MonotonicTime get_staleness_deadline() const;
   // Returns until when is_available holds, unless another sync_logs round completes.
   [[nodiscard]] MonotonicTime get_availability_deadline() const;
   Monitor::Options add_publisher(Monitor::Options options);
@@ -163,6 +170,7 @@ class Writer final : private MessageReceiver,
   LogApplier applier_;
   CommitWatcher watcher_;
   LogSync sync_;
+  WriterHealth health_{context_, slot_, sync_};
   CommitPipeline pipeline_;
   PageFetcher page_fetcher_;
   mutable PageReader reader_;
@@ -179,7 +187,8 @@ class Writer final : private MessageReceiver,
   // The oldest snapshot of the last SnapshotHold, and when the next is due.
   Snapshot held_snapshot_;
   std::uint64_t next_hold_tick_ = 0;
-  // Per log, the epoch of the last applied entry, or zero if that is a close marker.
+  // Per log, the epoch of the last applied entry, or zero if that is a close marker. Empty if the
+  // epochs before the next entry are unknown.
   std::array<std::optional<Epoch>, kSlotCount> open_epochs_;
   // Until this time, the writer of an ended epoch may still take snapshots (C2).
   MonotonicTime ended_epoch_expiry_ = MonotonicTime::min();

@@ -517,6 +517,18 @@ void ContentionScheduler::tick() {
   if (!changed_claims_.empty() || !tickets_.empty()) run_queues_.request();
 }
 
+bool ContentionScheduler::awaits_lost_quorum(const Ticket& ticket) const {
+  const WriterHealth& health = writer_.get_health();
+  if (health.has_all_quorums() || (!ticket.is_waiting() && !ticket.is_upgrading())) return false;
+  const auto awaits_stalled_log = [&](const std::optional<TurnNotice>& notice) {
+    return notice && notice->attempt && !health.has_log_quorum(notice->author);
+  };
+  return std::ranges::any_of(ticket.pages_, [&](PageId page) {
+    return !health.can_commit_to(get_segment(page)) ||
+           std::ranges::any_of(queues_.at(page).notices, awaits_stalled_log);
+  });
+}
+
 void ContentionScheduler::expire_tickets() {
   const MonotonicTime now = writer_.get_context().get_time();
   const bool is_available = writer_.is_available();
@@ -525,7 +537,9 @@ void ContentionScheduler::expire_tickets() {
     if (ticket->is_placing_ && ticket->has_exclusive_turn()) {
       ticket->deadline_ = std::max(ticket->deadline_, now + 2 * kTickInterval);
     }
-    if (now >= ticket->deadline_ || !is_available) expired.push_back(ticket);
+    if (now >= ticket->deadline_ || !is_available || awaits_lost_quorum(*ticket)) {
+      expired.push_back(ticket);
+    }
   }
   for (Ticket* const ticket : expired) {
     PROBE("contention.ticket_expired");

@@ -234,6 +234,7 @@ class ContentionScheduler {
   void speculate(PageId page);
   void run_queues();
   void send_claims();
+  [[nodiscard]] bool awaits_lost_quorum(const Ticket& ticket) const;
   void expire_tickets();
   void maintain_queues();
 

@@ -18,10 +18,12 @@ RowTurns::RowTurns(Writer& writer)
       context_(writer.get_context()),
       send_updates_(writer.get_batch_timer(), [this] { send_updates(); }) {}
 
+SegmentId RowTurns::get_row_segment(std::uint64_t row) const {
+  return static_cast<SegmentId>(row % context_.get_placement().get_segment_count());
+}
+
 const ReplicaSet& RowTurns::get_replicas(std::uint64_t row) const {
-  const Placement& placement = context_.get_placement();
-  return placement.get_segment_replicas(
-      static_cast<SegmentId>(row % placement.get_segment_count()));
+  return context_.get_placement().get_segment_replicas(get_row_segment(row));
 }
 
 void RowTurns::update_configuration() {

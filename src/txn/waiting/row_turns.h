@@ -49,6 +49,9 @@ class RowTurns {
   Result<std::shared_ptr<const std::vector<QueuedRowClaim>>> list_claims(ClientFiber& fiber,
                                                                          bool is_contended_only);
 
+  // Returns the segment whose replicas grant the claims of row.
+  [[nodiscard]] SegmentId get_row_segment(std::uint64_t row) const;
+
   void handle(NodeId sender, const RowTurnNotice& notice);
   void handle(NodeId sender, const RowClaimRequest& request);
   void handle(NodeId sender, RowQueueReply reply);

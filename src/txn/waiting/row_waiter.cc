@@ -11,6 +11,9 @@
 namespace quorate {
 namespace {
 
+// For replicas that vote, but neither grant nor refuse a claim (Q3). It exceeds the time in which
+// a lagging writer, for whose answer they may be waiting, loses its epoch.
+constexpr std::uint64_t kClaimTimeoutTicks = 500;
 using Status = RowTurns::Status;
 
 // After a wait, this many claims are placed at once, and then twice as many each time.
@@ -203,10 +206,14 @@ Result<RowWaiter::WaitOutcome> RowWaiter::wait_for_turn(std::span<Turn> turns,
   const auto get_status = [&] { return services_.row_turns.get_status(turn.claim_id); };
   const MonotonicTime start_time = writer.get_context().get_time();
   MonotonicTime search_time = start_time + options.deadlock_timeout;
+  const std::uint64_t timeout_tick = writer.get_context().get_tick_count() + kClaimTimeoutTicks;
   bool is_delayed = false;
   for (Status status = get_status(); status != Status::kHeld; status = get_status()) {
     const MonotonicTime now = writer.get_context().get_time();
     if (status == Status::kLost) return make_conflict_error("a recovery of this writer");
+    if (status == Status::kRequested && writer.get_context().get_tick_count() >= timeout_tick) {
+      return make_no_quorum_error();
+    }
     if (status == Status::kQueued && turn.kind == RowRequestKind::kConditional &&
         options.may_refuse) {
       for (int count = 0; count < kRefusalRoundCount && get_status() == Status::kQueued; ++count) {
@@ -238,6 +245,10 @@ Result<RowWaiter::WaitOutcome> RowWaiter::wait_for_turn(std::span<Turn> turns,
     TRY(fiber_.wait_interruptibly(
         waiters_, [is_woken = false]() mutable { return std::exchange(is_woken, true); }));
     TRY(fiber_.wait_until_available());
+    TRY(fiber_.wait_for_quorum([&](const WriterHealth& health) {
+      return get_status() == Status::kHeld ||
+             health.can_commit_to(services_.row_turns.get_row_segment(turn.row));
+    }));
   }
   return is_delayed ? WaitOutcome::kDelayed : WaitOutcome::kImmediate;
 }

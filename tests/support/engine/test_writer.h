@@ -30,6 +30,7 @@ class TestWriter final : public TransactionManager {
   [[nodiscard]] bool is_available() const override {
     return !is_unavailable && engine_.is_available();
   }
+  [[nodiscard]] bool can_commit() const override { return !is_unavailable && engine_.can_commit(); }
   [[nodiscard]] WriterEpoch get_writer_epoch() const override { return engine_.get_writer_epoch(); }
   [[nodiscard]] bool has_ended(WriterEpoch writer_epoch) const override {
     return engine_.has_ended(writer_epoch);
