@@ -16,7 +16,7 @@ A column default does not erase the marker, so the private counter took no notic
 
 The private counter records how far its session has moved the shared one, and skips the values that others have reserved beyond that.
 A first version ignored `is_called` and used the uncommitted direction, as a tester's `private_counter_repeats_uncalled_position.py` and
-`private_counter_skips_values_without_rival.py` showed. A forward `setval` still passes such values: `private_counter_reserves_block_of_other_session.py` is open.
+`private_counter_skips_values_without_rival.py` showed. A forward `setval` [had its own fix](private-counter-reserved-foreign-block.md).
 Rejected: `40001` at the `nextval`, which reserves no table, so that each retry could fail again.
 
 ## Cost

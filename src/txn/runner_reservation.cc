@@ -12,6 +12,7 @@ namespace {
 
 // Each statement examines all earlier reads.
 constexpr std::size_t kMaxEarlyLossReadCount = 256;
+constexpr Duration kMaxRetryCycleDuration = std::chrono::minutes(1);
 
 // Returns whether the page has a later version, other than that of one split or merge.
 bool has_later_write(const Writer& writer, PageRead leaf) {
@@ -160,8 +161,13 @@ void Runner::publish_loss(RetryState& retry_state, std::optional<std::uint64_t> 
   const bool is_small = retry_state.is_small();
   retry_state.defers_turn = is_small && retry_state.may_defer_turn &&
                             signature_.has_opening_statement() && !retry_state.pages.empty();
-  retry_state.loss_signature = is_small ? signature : std::nullopt;
+  const bool has_few_pages =
+      retry_state.pages.size() <= kLargePageCount && !retry_state.has_lost_search;
+  retry_state.loss_signature = has_few_pages ? signature : std::nullopt;
   if (!retry_state.loss_signature) return;
+  // A pool can try each other writer before it returns to this one.
+  const Duration lifetime =
+      kRetryWindow + std::min<Duration>(kSlotCount * retry_state.duration, kMaxRetryCycleDuration);
   services_.recent_losses.add_loss(*retry_state.loss_signature,
                                    {.priority = retry_state.priority,
                                     .duration = retry_state.duration,
@@ -169,7 +175,7 @@ void Runner::publish_loss(RetryState& retry_state, std::optional<std::uint64_t> 
                                     .has_reserved = retry_state.has_reserved,
                                     .pages = retry_state.pages,
                                     .validated_pages = retry_state.validated_pages},
-                                   writer_.get_context().get_time() + kRetryWindow);
+                                   writer_.get_context().get_time() + lifetime);
 }
 
 }  // namespace quorate

@@ -1,0 +1,26 @@
+# A reader passed a change of a default
+
+## Found by
+
+An independent model tester, script `reader_passes_change_of_default.py`.
+
+## Symptom
+
+A `READ COMMITTED` transaction read a table before and after a migration that had changed a default and updated the rows.
+
+## Cause
+
+The reader compared names, types and checks. It could not compare defaults, because the renaming of a sequence rewrites them without a lock.
+
+## Fix
+
+An `ALTER TABLE` that changes a table marks its exclusive lock, as `LOCK TABLE` does, unless PostgreSQL takes a weaker lock for all its actions. `DROP INDEX`
+and `DROP TRIGGER` mark nothing yet.
+
+## Cost
+
+More forms of `ALTER TABLE` give `40001` to open readers of the table.
+
+## Test
+
+That script, in `tests/regressions`.
