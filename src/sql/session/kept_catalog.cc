@@ -33,21 +33,28 @@ bool has_same_objects(const Catalog& old_catalog, const Catalog& catalog) {
 }
 
 // Returns whether the name of a sequence now belongs to another relation.
-bool has_replaced_sequence(const Catalog& old_catalog, const Catalog& catalog,
-                           const SearchPath& search_path) {
+bool has_replaced_sequence(const Catalog& old_catalog, const Catalog& catalog) {
   return std::ranges::any_of(
       old_catalog.list_objects<SequenceSchema>(), [&](const SequenceSchema* sequence) {
         const auto relation =
             catalog.find_relation(old_catalog.get_namespace_of(sequence->id), sequence->name);
-        return (relation && get_relation_id(*relation) != sequence->id) ||
-               is_shadowed(old_catalog, catalog, *old_catalog.find_any_object(sequence->id),
-                           search_path);
+        return relation && get_relation_id(*relation) != sequence->id;
       });
+}
+
+template <typename Schema>
+bool has_shadowed_object(const Catalog& old_catalog, const Catalog& catalog,
+                         const SearchPath& search_path) {
+  return std::ranges::any_of(old_catalog.list_objects<Schema>(), [&](const Schema* object) {
+    const Schema* const successor = catalog.find_object<Schema>(object->id);
+    return successor != nullptr && successor->name == object->name &&
+           is_shadowed(old_catalog, catalog, *old_catalog.find_any_object(object->id), search_path);
+  });
 }
 
 }  // namespace
 
-Result<void> check_kept_catalog(SessionContext& context, const Plan& plan) {
+Result<void> check_kept_catalog(SessionContext& context, const Plan* plan) {
   const ExecutionState& execution = context.transaction_state.execution;
   const std::unique_ptr<Transaction> newest = TRY(context.independent_runner->begin({}));
   if (newest->get_schema_version() == execution.snapshot_schema_version) return {};
@@ -58,13 +65,24 @@ Result<void> check_kept_catalog(SessionContext& context, const Plan& plan) {
   const auto is_same = [&](ObjectId id) {
     return is_same_relation(old_catalog, *catalog, id, search_path);
   };
-  // A plan does not list the routines, types and sequences that it can reach.
-  if (has_same_objects<RoutineSchema>(old_catalog, *catalog) &&
+  // A plan does not list the routines, types and sequences that it can reach, nor the relations of
+  // a stable routine. A change of those relations themselves fails their reads and writes.
+  const bool may_resolve_relation = plan == nullptr || plan->calls_stable_routine;
+  const bool may_resolve_sequence = plan != nullptr && can_resolve_sequence_name(*plan);
+  const bool has_other_relation =
+      may_resolve_relation &&
+      (has_shadowed_object<TableSchema>(old_catalog, *catalog, search_path) ||
+       has_shadowed_object<ViewSchema>(old_catalog, *catalog, search_path));
+  const bool has_other_sequence =
+      may_resolve_sequence &&
+      (has_replaced_sequence(old_catalog, *catalog) ||
+       has_shadowed_object<SequenceSchema>(old_catalog, *catalog, search_path));
+  if (!has_other_relation && !has_other_sequence &&
+      has_same_objects<RoutineSchema>(old_catalog, *catalog) &&
       has_same_objects<TypeSchema>(old_catalog, *catalog) &&
-      (!can_resolve_sequence_name(plan) ||
-       !has_replaced_sequence(old_catalog, *catalog, search_path)) &&
-      std::ranges::all_of(plan.accesses, is_same, &RelationAccess::id) &&
-      std::ranges::all_of(list_scanned_tables(plan), is_same, &TableSchema::id)) {
+      (plan == nullptr ||
+       (std::ranges::all_of(plan->accesses, is_same, &RelationAccess::id) &&
+        std::ranges::all_of(list_scanned_tables(*plan), is_same, &TableSchema::id)))) {
     return {};
   }
   return make_conflict_error("a concurrent schema change");

@@ -6,7 +6,8 @@
 namespace quorate {
 
 // After a write, READ COMMITTED keeps its catalog. Fails with kSerializationFailure if plan could
-// have another meaning in the newest catalog of the writer.
-Result<void> check_kept_catalog(SessionContext& context, const Plan& plan);
+// have another meaning in the newest catalog of the writer. plan is null for a command other than a
+// query.
+Result<void> check_kept_catalog(SessionContext& context, const Plan* plan);
 
 }  // namespace quorate

@@ -247,7 +247,7 @@ Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(PreparedS
     TRY(move_snapshot(plan->kind != StatementKind::kLocking || !has_nowait_lock(*plan->plan)));
   }
   if (follows_write && is_interactive() && get_options().is_read_committed) {
-    TRY(check_kept_catalog(context_, *plan->plan));
+    TRY(check_kept_catalog(context_, plan->plan.get()));
     if (scans_virtual_table(*plan->plan)) TRY(context_.record_catalog_read());
   }
   state_.execution.has_read_tables |= uses_snapshot();
@@ -285,7 +285,8 @@ Result<void> TransactionController::move_snapshot(bool may_share_sync_point, boo
 Result<void> TransactionController::move_command_snapshot() {
   if (!is_interactive() || !get_options().is_read_committed) return {};
   if (context_.row_waiter != nullptr) TRY(portals_.buffer_running_portals());
-  return move_snapshot(/*may_share_sync_point=*/true);
+  TRY(move_snapshot(/*may_share_sync_point=*/true));
+  return check_kept_catalog(context_, nullptr);
 }
 
 Result<void> TransactionController::begin_embedded_query() {

@@ -17,7 +17,8 @@ Result<void> transfer_in_do_block(SqlClient& client, const SqlDataset& dataset) 
         BEGIN
           UPDATE accounts SET balance = balance + 7 WHERE id IN ({0}, {1} + 1);
           INSERT INTO accounts VALUES ({1}, 0);
-        EXCEPTION WHEN OTHERS THEN ASSERT SQLSTATE = '23505', SQLERRM;
+        EXCEPTION WHEN deadlock_detected THEN RAISE;
+        WHEN OTHERS THEN ASSERT SQLSTATE = '23505', SQLERRM;
         END;
         FOR step IN 1..{2} LOOP
           SELECT balance INTO STRICT old_balance FROM accounts WHERE id = {0} FOR UPDATE;
