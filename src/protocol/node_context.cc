@@ -29,6 +29,8 @@ bool is_control_message(const Message& message) {
          std::holds_alternative<FenceReply>(message) ||
          std::holds_alternative<RowClaimUpdate>(message) ||
          std::holds_alternative<RowClaimRequest>(message) ||
+         std::holds_alternative<RowTurnNotice>(message) ||
+         std::holds_alternative<RowQueueReply>(message) ||
          std::holds_alternative<MembershipRequest>(message) ||
          std::holds_alternative<MembershipNotice>(message) ||
          std::holds_alternative<MemberStatus>(message);

@@ -33,11 +33,13 @@ struct RowClaim {
   std::uint32_t relation_id = 0;
 };
 
+constexpr bool are_in_conflict(RowMode left, RowMode right) {
+  return static_cast<int>(left) + static_cast<int>(right) >= static_cast<int>(RowMode::kUpdate);
+}
+
 // Requires claims of different owners on one row.
 constexpr bool are_in_conflict(const RowClaim& left, const RowClaim& right) {
-  return static_cast<int>(left.mode) + static_cast<int>(right.mode) >=
-             static_cast<int>(RowMode::kUpdate) &&
-         !(left.is_one_shot && right.is_one_shot);
+  return are_in_conflict(left.mode, right.mode) && !(left.is_one_shot && right.is_one_shot);
 }
 
 // Places or repeats claims, then releases claims.
@@ -58,6 +60,9 @@ struct RowClaimUpdate {
 struct RowClaimRequest {
   Slot slot = 0;
   std::uint64_t nonce = 0;
+  // Set if the writer of slot asks the others instead. One that holds the row of this claim answers
+  // with a RowQueueReply, which has its conflicting turns in that relation.
+  std::optional<RowClaim> refused_claim;
 };
 
 struct RowClaimState {

@@ -8,6 +8,7 @@
 #include "sql/plan/privileges.h"
 #include "sql/system/catalog_listing.h"
 #include "sql/system/table_builder.h"
+#include "txn/waiting/row_waiter.h"
 
 namespace quorate {
 namespace {
@@ -143,6 +144,15 @@ Result<Value> reset_statement_counters(StatementContext& context, Arguments /*ar
 // Returns whether this writer has a session with process_id.
 Result<bool> signal_session(SessionContext& context, std::int32_t process_id,
                             SessionSignal signal) {
+  // No rollback undoes a signal, and a one-shot transaction that locks a row is executed twice.
+  if (context.row_waiter != nullptr) {
+    TransactionState& state = context.transaction_state;
+    if (context.is_one_shot() && state.may_become_interactive) {
+      state.execution.needs_statement_snapshots = true;
+      return make_error(ErrorCode::kTransactionRollback, "a signal cannot be sent again");
+    }
+    TRY(context.row_waiter->prepare_side_effect());
+  }
   const SessionRegistry& registry = context.shared.writer.sessions;
   const std::optional<SessionActivity> session = registry.find_session(process_id);
   if (!session) {

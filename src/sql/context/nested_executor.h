@@ -25,6 +25,8 @@ struct NestedStatement {
   const NamedParameters* names = nullptr;
   // Unless null, receives NestedResult::columns before the first row.
   std::shared_ptr<const std::vector<ResultColumn>>* columns = nullptr;
+  // If set, the consumer discards the rows after this many.
+  std::optional<std::uint64_t> row_limit = std::nullopt;
 };
 
 struct NestedResult {

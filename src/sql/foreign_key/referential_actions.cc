@@ -144,12 +144,21 @@ Result<bool> perform_action(SessionContext& context, const ForeignKeyEvent& even
   return true;
 }
 
+// Returns whether a deferred check of kind is queued even if the parent exists, because its lock
+// makes other transactions wait.
+bool defers_parent_lock(const SessionContext& context, Kind kind) {
+  return context.row_waiter != nullptr && !ForeignKeyEvent{.kind = kind}.is_parent_change() &&
+         context.settings.get_isolation() == IsolationLevel::kReadCommitted;
+}
+
 Result<void> check_or_defer_key(SessionContext& context, ForeignKeyEvent event,
                                 std::size_t event_index) {
   const TableSchema& table = *event.constraint.table;
   const ForeignKey* foreign_key = event.constraint.foreign_key;
-  if (TRY(has_parent(context, event))) return {};
-  if (context.transaction_state.constraint_modes.is_deferred(*foreign_key)) {
+  const bool is_deferred = context.transaction_state.constraint_modes.is_deferred(*foreign_key);
+  if (!(is_deferred && defers_parent_lock(context, event.kind)) && TRY(has_parent(context, event)))
+    return {};
+  if (is_deferred) {
     return context.transaction_state.execution.deferred_checks.add_check(
         context, {event.kind, table.id, foreign_key->id, std::move(event.key),
                   table.get_clustered_index().tree, std::move(event.child_row_key)});
@@ -212,7 +221,17 @@ bool is_completion_marker(const DeferredCheck& check) {
   return check.key.empty();
 }
 
+Result<void> add_completion_markers(SessionContext& context, const std::set<ObjectId>& key_ids) {
+  for (const ObjectId foreign_key_id : key_ids) {
+    TRY(context.transaction_state.execution.deferred_checks.add_check(
+        context,
+        {Kind::kChildRewrite, /*table_id=*/0, foreign_key_id, /*key=*/{}, TreeId::kNone, {}}));
+  }
+  return {};
+}
+
 // Visits the checks whose constraint exists. is_pending is false if SET CONSTRAINTS has run check.
+// A check with defers_parent_lock is then omitted, because it holds that lock.
 Result<void> visit_deferred_checks(
     SessionContext& context,
     absl::FunctionRef<Result<void>(const DeferredCheck& check, ForeignKeyReference constraint,
@@ -230,6 +249,7 @@ Result<void> visit_deferred_checks(
       --marker_count;
       return {};
     }
+    if (marker_count > 0 && defers_parent_lock(context, check.kind)) return {};
     const std::optional<ForeignKeyReference> constraint = find_constraint(*context.catalog, check);
     return constraint ? visit(check, *constraint, marker_count == 0) : Result<void>();
   });
@@ -350,12 +370,7 @@ Result<void> run_deferred_checks(SessionContext& context, bool is_commit) {
     return run_deferred_check(context, check, constraint);
   };
   TRY(visit_deferred_checks(context, run_check));
-  for (const ObjectId foreign_key_id : completed_key_ids) {
-    TRY(context.transaction_state.execution.deferred_checks.add_check(
-        context,
-        {Kind::kChildRewrite, /*table_id=*/0, foreign_key_id, /*key=*/{}, TreeId::kNone, {}}));
-  }
-  return {};
+  return add_completion_markers(context, completed_key_ids);
 }
 
 Result<void> check_no_deferred_keys(SessionContext& context, const ast::DdlStatement& statement) {
@@ -363,12 +378,18 @@ Result<void> check_no_deferred_keys(SessionContext& context, const ast::DdlState
   if (context.transaction_state.execution.deferred_checks.get_added_count() == 0) return {};
   const std::set<ObjectId> targets = TRY(list_removal_targets(context, statement));
   if (alteration == nullptr && targets.empty()) return {};
-  return visit_deferred_checks(
+  std::set<ObjectId> completed_key_ids;
+  TRY(visit_deferred_checks(
       context,
       [&](const DeferredCheck& check, ForeignKeyReference constraint,
           bool is_pending) -> Result<void> {
         const ForeignKey& foreign_key = *constraint.foreign_key;
         if (alteration != nullptr && changes_column_type(context, *alteration, constraint)) {
+          if (defers_parent_lock(context, check.kind) &&
+              TRY(has_parent(context, {.constraint = constraint, .key = check.key}))) {
+            completed_key_ids.insert(foreign_key.id);
+            return {};
+          }
           return make_error(
               ErrorCode::kObjectInUse,
               R"(cannot change a column type of table "{}" in a transaction that has )"
@@ -385,7 +406,8 @@ Result<void> check_no_deferred_keys(SessionContext& context, const ast::DdlState
         return make_error(ErrorCode::kObjectInUse,
                           R"(cannot {} while a deferred check of constraint "{}" is pending)",
                           statement.tag, foreign_key.name);
-      });
+      }));
+  return add_completion_markers(context, completed_key_ids);
 }
 
 }  // namespace quorate

@@ -266,14 +266,15 @@ class Interpreter {
   // locks may be null.
   Result<NestedResult> store_rows(const Query& query, bool needs_all_rows, StoredRows& output,
                                   CollectedLocks* locks = nullptr) {
+    const auto store_row = [&](std::span<const Value> row) -> Result<bool> {
+      if (locks != nullptr)
+        locks->result_indexes.resize(locks->rows.size(), output.get_row_count());
+      if (!output.rows) output.rows = std::make_unique<RowStore>(output.memory, row.size());
+      TRY(output.rows->append_row(row));
+      return needs_all_rows;
+    };
     NestedResult result =
-        TRY(sql_.execute_query(query, [&](std::span<const Value> row) -> Result<bool> {
-          if (locks != nullptr)
-            locks->result_indexes.resize(locks->rows.size(), output.get_row_count());
-          if (!output.rows) output.rows = std::make_unique<RowStore>(output.memory, row.size());
-          TRY(output.rows->append_row(row));
-          return needs_all_rows;
-        }));
+        TRY(sql_.execute_query(query, store_row, needs_all_rows ? std::nullopt : std::optional(1)));
     output.columns = result.columns;
     return result;
   }
@@ -438,12 +439,14 @@ class Interpreter {
   Result<PendingJump> execute_body(const Command& command) {
     const bool has_targets = !command.targets.empty();
     std::optional<std::vector<Value>> first_row;
-    const NestedResult result =
-        TRY(sql_.execute_query(command.query, [&](std::span<const Value> row) -> Result<bool> {
-          const bool is_first = !first_row;
-          if (is_first && has_targets) first_row.emplace(row.begin(), row.end());
-          return !has_targets || command.query.is_dynamic || (command.is_strict && is_first);
-        }));
+    std::optional<std::uint64_t> row_limit;
+    if (has_targets) row_limit = command.is_strict ? 2 : 1;
+    const auto keep_first_row = [&](std::span<const Value> row) -> Result<bool> {
+      const bool is_first = !first_row;
+      if (is_first && has_targets) first_row.emplace(row.begin(), row.end());
+      return !has_targets || command.query.is_dynamic || (command.is_strict && is_first);
+    };
+    const NestedResult result = TRY(sql_.execute_query(command.query, keep_first_row, row_limit));
     row_count_ = result.row_count;
     const bool is_static_query = !command.query.is_dynamic && result.is_query;
     if (is_static_query) TRY(set_found(result.row_count > 0));

@@ -107,9 +107,11 @@ Result<NestedResult> SqlRunner::execute_sql(const Sql& sql, RowConsumer consume_
   return execute_bound_sql(*TRY(get_bound_sql(sql)), consume_row);
 }
 
-Result<NestedResult> SqlRunner::execute_query(const Query& query, RowConsumer consume_row) {
-  return query.is_dynamic ? execute_dynamic_query(query, consume_row)
-                          : execute_sql(query.sql, consume_row);
+Result<NestedResult> SqlRunner::execute_query(const Query& query, RowConsumer consume_row,
+                                              std::optional<std::uint64_t> row_limit) {
+  return query.is_dynamic
+             ? execute_dynamic_query(query, consume_row)
+             : execute_bound_sql(*TRY(get_bound_sql(query.sql)), consume_row, row_limit);
 }
 
 Result<TypedValue> SqlRunner::evaluate_value(const Sql& expression) {
@@ -202,7 +204,8 @@ Result<std::shared_ptr<const Plan>> SqlRunner::plan_sql(const Sql& sql) {
   return TRY(bound.statement->get_plan(context_, context_.get_catalog()))->plan;
 }
 
-Result<NestedResult> SqlRunner::execute_bound_sql(BoundSql& bound, RowConsumer consume_row) {
+Result<NestedResult> SqlRunner::execute_bound_sql(BoundSql& bound, RowConsumer consume_row,
+                                                  std::optional<std::uint64_t> row_limit) {
   TRY(load_parameters(bound));
   const bool assigns_outputs = program_.assigns_call_outputs && bound.statement->is_call();
   std::vector<Value> outputs;
@@ -212,7 +215,7 @@ Result<NestedResult> SqlRunner::execute_bound_sql(BoundSql& bound, RowConsumer c
   };
   NestedResult result = TRY(context_.nested->execute_statement(
       {bound.statement, frame_.parameters, bound.accepts_variables ? &bound.names : nullptr,
-       &last_columns_},
+       &last_columns_, row_limit},
       assigns_outputs ? RowConsumer(keep_row) : consume_row));
   bound.prepared = std::move(result.prepared);
   if (bound.plan != result.plan) {

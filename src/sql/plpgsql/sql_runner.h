@@ -37,7 +37,9 @@ class SqlRunner {
   // Returns the plan of a query without running it, or null for another statement.
   Result<std::shared_ptr<const Plan>> plan_sql(const Sql& sql);
   Result<NestedResult> execute_sql(const Sql& sql, RowConsumer consume_row);
-  Result<NestedResult> execute_query(const Query& query, RowConsumer consume_row);
+  // For row_limit, see NestedStatement. A dynamic query ignores it, as in PostgreSQL.
+  Result<NestedResult> execute_query(const Query& query, RowConsumer consume_row,
+                                     std::optional<std::uint64_t> row_limit = std::nullopt);
   // Returns the columns of the last statement that has started, even if it has then failed.
   [[nodiscard]] const Columns& get_last_columns() const { return last_columns_; }
 
@@ -54,7 +56,8 @@ class SqlRunner {
   // Returns the expression of a statement that needs no execution, or nullptr.
   [[nodiscard]] std::shared_ptr<const plan::Expression> find_expression(
       const BoundSql& bound) const;
-  Result<NestedResult> execute_bound_sql(BoundSql& bound, RowConsumer consume_row);
+  Result<NestedResult> execute_bound_sql(BoundSql& bound, RowConsumer consume_row,
+                                         std::optional<std::uint64_t> row_limit = std::nullopt);
   // Assigns the row of a CALL to the variables that were its arguments.
   Result<void> assign_outputs(const BoundSql& bound, const Plan& plan, std::span<const Value> row);
   Result<NestedResult> execute_dynamic_query(const Query& query, RowConsumer consume_row);

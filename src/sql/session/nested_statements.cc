@@ -203,7 +203,7 @@ Result<NestedResult> NestedStatementExecutor::execute_statement(const NestedStat
   const absl::Cleanup leave_level = [this] { --depth_; };
   // It outlives the cursors of the portal.
   std::optional<SnapshotScope> snapshot_scope;
-  Portal portal;
+  Portal portal{.row_limit = statement.row_limit.value_or(kNoRowLimit)};
   std::shared_ptr<CachedPlan> plan = TRY(prepare_portal(statement, portal));
   if (std::unique_ptr<Transaction> snapshot = TRY(open_snapshot_after_lock(plan.get())))
       [[unlikely]] {

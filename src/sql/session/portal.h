@@ -50,6 +50,8 @@ struct Portal {
   bool commits_at_sync = false;
   // Its start must have no side effect, because the client may not fetch all rows.
   bool starts_before_fetch = false;
+  // No further rows are read, so a query must not compute them.
+  std::uint64_t row_limit = kNoRowLimit;
   // Outlives its transaction, if that commits.
   bool is_holdable = false;
   // The number of portals that the session created before this one.

@@ -71,6 +71,9 @@ class RowStream {
   // effects, and fails at once.
   Result<void> compute_rows(std::uint64_t row_limit);
 
+  // Ends the query after the rows that are buffered.
+  void discard_uncomputed_rows() { execution_.reset(); }
+
   // Computes all remaining rows at the commit, so that they stay readable after it.
   Result<void> hold_remaining_rows();
 

@@ -350,7 +350,8 @@ Result<CommandTag> StatementExecutor::start_query(
       if (may_wait) portal.waiting_plan = cached_plan;
     }
   } else if (may_wait) [[unlikely]] {
-    TRY(run_waiting_query(cached_plan, parameters, portal, kNoRowLimit));
+    TRY(run_waiting_query(cached_plan, parameters, portal,
+                          is_computed_by_fetch(plan) ? portal.row_limit : kNoRowLimit));
   } else {
     TRY(portal.rows.open(context_, cached_plan, parameters, std::move(digest)));
   }
@@ -375,6 +376,7 @@ Result<void> StatementExecutor::run_waiting_query(const std::shared_ptr<CachedPl
     if (std::vector<LockedRow>* rows = context_.statement->locked_rows) rows->clear();
     Result<void> result = portal.rows.open(context_, plan, parameters, /*digest=*/nullptr);
     if (result) result = portal.rows.compute_rows(row_limit);
+    if (row_limit == portal.row_limit) portal.rows.discard_uncomputed_rows();
     if (!result) portal.rows.close();
     return result;
   });

@@ -121,22 +121,26 @@ Result<void> TransactionController::run_until_confirmed(absl::FunctionRef<Result
   // Unlike a rollback to a savepoint, a repetition also restores these.
   const SequenceCache::CurrentValues sequence_values = context_.sequences.get_current_values();
   const auto random_state = context_.evaluation.random;
+  PreparedStatementSet& prepared_statements = undo_log_.get_prepared_statements();
+  prepared_statements.start_undo_log();
   const auto undo_execution = [&] {
     if (SessionLocks* locks = context_.find_locks()) locks->restart_waiting_statement();
     undo_log_.roll_back_to(savepoint_index);
+    prepared_statements.undo_changes();
     context_.sequences.restore_current_values(sequence_values);
     context_.evaluation.random = random_state;
   };
   context_.sink.begin_withholding();
   const absl::Cleanup finish = [&] {
     context_.sink.end_withholding();
+    prepared_statements.end_undo_log();
     undo_log_.forget_savepoint(savepoint_index);
   };
   for (std::uint32_t conflict_count = 0;;) {
     Result<void> result = execute();
-    // NOWAIT fails like this on a row that has changed since the snapshot.
-    const bool is_conflict = repeats_after_conflict && !result &&
-                             result.error()->code == ErrorCode::kSerializationFailure &&
+    // NOWAIT fails like this on a row that has changed since the snapshot, also in a routine.
+    const bool is_conflict = (repeats_after_conflict || statement.has_nested_statement()) &&
+                             !result && result.error()->code == ErrorCode::kSerializationFailure &&
                              statement.is_repeatable() &&
                              conflict_count++ < context_.settings.get_values().max_retries;
     if (!result && result.error()->code == kRestartRequested) {

@@ -52,6 +52,9 @@ class UndoLog {
   // responses, prepared statements and portals. A replay does not repeat those.
   void discard_requests();
 
+  // No rollback changes them, so the caller of a repetition has to.
+  [[nodiscard]] PreparedStatementSet& get_prepared_statements() const { return parts_.statements; }
+
  private:
   struct Mark;
 

@@ -172,7 +172,11 @@ Result<void> record_child_write(StatementContext& context, const TableSchema& ta
     // The write that gave the row its key has validated the parent, or its check will.
     const ReadMode mode =
         kind == Kind::kChildRewrite ? ReadMode::kSnapshot : get_parent_read_mode(foreign_key);
-    if (!can_lose_parent(context, write) && TRY(has_parent_row(context, foreign_key, key, mode))) {
+    // As in PostgreSQL, a deferred check must not yet wait for the parent.
+    const bool may_lock_later =
+        context.row_waiter != nullptr && foreign_key.timing != ConstraintTiming::kNotDeferrable;
+    if (!may_lock_later && !can_lose_parent(context, write) &&
+        TRY(has_parent_row(context, foreign_key, key, mode))) {
       continue;
     }
     TRY(context.foreign_key_events.add_event(

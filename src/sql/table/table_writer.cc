@@ -382,15 +382,17 @@ Result<void> TableWriter::add_to_index(StatementContext& context, const IndexSch
   if (!index.is_maintained) return {};
   const std::optional<std::string_view> value =
       TRY(get_encoder(index).encode_entry(context, row, row_key_, index_key_));
-  // Only the entry of a unique key without NULL has a value.
-  if (value && !value->empty())
-    request_row_turn(context, *table_, index, index_key_, RowMode::kNoKeyUpdate);
-  if (!value ||
+  if (!value) return {};
+  const bool is_inserted =
       TRY(index.is_readable ? insert_index_entry(context, index, index_key_, *value)
-                            : replace_index_entry(context, *table_, index, {index_key_, *value}))) {
-    return {};
+                            : replace_index_entry(context, *table_, index, {index_key_, *value}));
+  // A change of the existing row also locks that row before its entry.
+  if (!is_inserted) TRY(request_duplicate_row_turn(context, *table_, index, index_key_));
+  // Only the entry of a unique key without NULL has a value.
+  if (!value->empty()) {
+    request_row_turn(context, *table_, index, index_key_, RowMode::kNoKeyUpdate);
   }
-  TRY(request_duplicate_row_turn(context, *table_, index, index_key_));
+  if (is_inserted) return {};
   record_duplicate_key(context, *table_, row_key_);
   return make_unique_violation(context, *table_, index,
                                TRY(get_encoder(index).describe_key(context, row)));

@@ -8,7 +8,8 @@ namespace quorate {
 namespace {
 
 // After this long, a claim that conflicts with no grant passes the claims that wait. The order of
-// a queue therefore causes no deadlock.
+// a queue therefore causes no deadlock. A one-shot claim also needs a mode that conflicts with no
+// grant, because overlapping ones would never leave the row free.
 constexpr std::uint64_t kPassingTicks = 10;
 constexpr std::uint64_t kContestDelayTicks = 3;
 constexpr std::size_t kMaxListedClaimCount = 65'536;
@@ -188,9 +189,14 @@ void RowClaimTable::grant_claims(Claimants& claimants) const {
     const auto is_blocker = [&](const QueuedRowClaim* grant) {
       return !is_own(grant) && are_in_conflict(grant->claim, queued.claim);
     };
+    const auto has_conflicting_mode = [&](const QueuedRowClaim* grant) {
+      return are_in_conflict(grant->claim.mode, queued.claim.mode);
+    };
     if (!queued.is_granted &&
         (!granted.has_conflict(queued.claim) || std::ranges::none_of(grants, is_blocker)) &&
-        (!passes || was_free || now >= claimant.arrival_tick + kPassingTicks ||
+        (!passes || was_free ||
+         (now >= claimant.arrival_tick + kPassingTicks &&
+          std::ranges::none_of(grants, has_conflicting_mode)) ||
          std::ranges::any_of(grants, is_own))) {
       queued.is_granted = claimant.needs_notice = true;
       claimant.contest_tick = passes ? now + kContestDelayTicks : 0;

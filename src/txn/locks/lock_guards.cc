@@ -114,6 +114,14 @@ void LockGuards::record_lock(TreeId tree, std::string_view key, RowLockKind kind
                 make_row_lock_name(/*relation_id=*/0, key).key});
 }
 
+void LockGuards::handle_rollback() {
+  guarded_rows_.clear();
+  RowList rows = std::exchange(armed_rows_, {});
+  for (const GuardedRow& row : rows.compact_rows()) {
+    shared_rows_.add_row(row);
+  }
+}
+
 bool LockGuards::arm_guards(PageTransaction& pages) {
   depends_on_order_ = true;
   if (unguarded_rows_.is_empty() || failure_) return false;
@@ -132,6 +140,7 @@ Result<void> LockGuards::arm_rows(PageTransaction& pages, std::span<const Guarde
   for (const GuardedRow& row : rows) {
     // No other transaction can lock a row of a tree that this one has created.
     if (pages.has_allocated(row.tree)) continue;
+    if (!pages.waits_for_rows()) armed_rows_.add_row(row);
     if (guarded_rows_.size() < kMaxRowsPerTree && row.hash != GuardedRow::kAllRows) {
       guarded_rows_.insert(row);
     }

@@ -47,8 +47,9 @@ class LockGuards {
       : services_(services), fiber_(fiber) {}
 
   void record_lock(TreeId tree, std::string_view key, RowLockKind kind);
-  // Call after a rollback to a savepoint. The released locks keep their guards, which is safe.
-  void handle_rollback() { guarded_rows_.clear(); }
+  // Call after a rollback to a savepoint. A released lock no longer conflicts with another
+  // exclusive holder, so each one that has needed a guard then counts as a shared lock too.
+  void handle_rollback();
 
   // Arms a guard for each exclusive lock so far. pages is the execution. Returns whether there was
   // a new lock. Can suspend. A failure is reported by the functions that precede the commit.
@@ -100,6 +101,8 @@ class LockGuards {
   // The exclusive locks since the last arm_guards, and some of those before it.
   RowList unguarded_rows_;
   absl::btree_set<GuardedRow> guarded_rows_;
+  // Those that arm_guards has covered since the last rollback. Row turns make that needless.
+  RowList armed_rows_;
   GuardValues expected_values_;
   std::size_t arming_count_ = 0;
   bool depends_on_order_ = false;

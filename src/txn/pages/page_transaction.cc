@@ -64,6 +64,7 @@ PageTransaction::PageTransaction(TransactionServices& services, ClientFiber& fib
       maintenance_(services.maintenance),
       stamps_(services.stamps),
       is_read_committed_(options.is_read_committed),
+      waits_for_rows_(options.waits_for_rows),
       validates_all_reads_(options.is_serializable),
       start_(start.state->start),
       pins_(writer_.get_reader().create_pins(*start.state)),

@@ -220,6 +220,7 @@ class PageTransaction final : public Transaction, private PageSource {
   [[nodiscard]] bool has_writer_recovered() const {
     return writer_.get_reader().get_recovery_count() != start_.recovery_count;
   }
+  [[nodiscard]] bool waits_for_rows() const { return waits_for_rows_; }
   [[nodiscard]] bool has_lock_guards() const { return guards_.has_guards(); }
   [[nodiscard]] bool has_locked_rows() const { return has_locked_rows_; }
   [[nodiscard]] bool validates_all_reads() const { return validates_all_reads_; }
@@ -296,6 +297,7 @@ class PageTransaction final : public Transaction, private PageSource {
   // Empty until it is needed.
   std::string new_stamp_;
   bool is_read_committed_;
+  bool waits_for_rows_;
   bool validates_all_reads_;
   ExecutionStart start_;
   PagePins pins_;

@@ -284,6 +284,8 @@ void RowTransaction::request_statement_point(const KeyRead& read) {
     record_unconfirmed_read();
   }
   if (read.mode != ReadMode::kSkipping || !follows_lock_ || statement_point_) return;
+  // WaitingStatement compares the search, and can repeat it.
+  if (is_buffering_ && waiting_.is_in_repeatable_statement) return;
   statement_point_ = services_.sync_points.request_point();
 }
 

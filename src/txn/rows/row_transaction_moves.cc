@@ -116,8 +116,7 @@ Result<bool> RowTransaction::try_begin_waiting_query(const QueryOptions& query) 
   if (TRY(try_move_to_newest_snapshot()) != MoveOutcome::kMoved) return false;
   follows_lock_ = false;
   waiting_.has_current_snapshot = true;
-  waiting_.protects_reads = statement_kind_ == StatementKind::kRead && !waiting_.has_table_lock &&
-                            !waiting_.is_in_statement;
+  waiting_.protects_reads = !waiting_.has_table_lock && !waiting_.is_in_statement;
   return true;
 }
 

@@ -44,9 +44,19 @@ std::vector<SessionId> WaitGraph::list_blockers(SessionId session, bool includes
   if (entry == waits_.end()) return {};
   const Wait& wait = entry->second;
   std::vector<SessionId> blockers = wait.lock_blockers;
+  const auto is_rival = [&](const QueuedRowClaim& other) {
+    return get_session(other) != session && are_in_conflict(other.claim, wait.queued->claim);
+  };
+  const auto is_ahead = [&](const QueuedRowClaim& other) {
+    return !other.is_granted && &other < wait.queued && is_rival(other);
+  };
+  // A one-shot claim behind another transaction waits for the one-shot holders too.
+  const bool is_behind_rival = std::ranges::any_of(wait.row_claims, is_ahead);
   for (const QueuedRowClaim& other : wait.row_claims) {
-    if ((other.is_granted || (includes_waiters && &other < wait.queued)) &&
-        get_session(other) != session && are_in_conflict(other.claim, wait.queued->claim)) {
+    const bool has_conflicting_mode =
+        get_session(other) != session && are_in_conflict(other.claim.mode, wait.queued->claim.mode);
+    if (other.is_granted ? is_rival(other) || (is_behind_rival && has_conflicting_mode)
+                         : includes_waiters && is_ahead(other)) {
       blockers.push_back(get_session(other));
     }
   }

@@ -28,8 +28,10 @@ void WaitingStatement::announce_statement(Transaction& transaction, bool is_repe
 }
 
 void WaitingStatement::declare_table_lock(Transaction& transaction) {
-  if (auto* const rows = dynamic_cast<RowTransaction*>(&transaction))
+  if (auto* const rows = dynamic_cast<RowTransaction*>(&transaction)) {
     rows->waiting_.has_table_lock = true;
+    rows->waiting_.protects_reads = false;
+  }
 }
 
 WaitingStatement::WaitingStatement(RowWaiter& waiter, Transaction& transaction, Options options)
@@ -37,7 +39,8 @@ WaitingStatement::WaitingStatement(RowWaiter& waiter, Transaction& transaction, 
       rows_(dynamic_cast<RowTransaction&>(transaction)),
       options_(options),
       first_read_number_(rows_.reads_.get_next_number()),
-      has_current_snapshot_(rows_.waiting_.has_current_snapshot) {
+      has_current_snapshot_(rows_.waiting_.has_current_snapshot),
+      is_protectable_(std::exchange(rows_.waiting_.protects_reads, false)) {
   waiter.begin_statement();
   rows_.waiting_.is_in_statement = true;
   rows_.waiting_.is_in_repeatable_statement = is_repeatable();
@@ -58,10 +61,13 @@ void WaitingStatement::begin_execution() {
   rows_.waiting_.has_new_lock = false;
 }
 
+bool WaitingStatement::has_nested_statement() const {
+  return rows_.statement_count_ != statement_count_;
+}
+
 // In PostgreSQL, that statement would have taken a snapshot after the wait.
 bool WaitingStatement::may_precede_holder() const {
-  return rows_.statement_count_ != statement_count_ &&
-         (rows_.waiting_.has_new_lock || waiter_.lacks_turns());
+  return has_nested_statement() && (rows_.waiting_.has_new_lock || waiter_.lacks_turns());
 }
 
 std::span<KeyRead> WaitingStatement::get_reads() const {
@@ -97,6 +103,7 @@ Result<bool> WaitingStatement::confirm_execution(RowWaitOptions wait_options) {
   const bool lacks_turns = waiter_.lacks_turns();
   const bool compares_all_reads =
       is_repeatable() && (!has_current_snapshot_ || may_precede_holder());
+  is_protectable_ &= !may_precede_holder();
   std::optional<std::uint64_t> round;
   if (compares_all_reads && !has_current_snapshot_ &&
       (lacks_turns || TRY(needs_current_snapshot()))) {
@@ -118,8 +125,11 @@ Result<bool> WaitingStatement::confirm_execution(RowWaitOptions wait_options) {
     if (is_repeatable()) return false;
     return make_conflict_error("a concurrent update");
   }
+  if ((is_repeatable() || (is_protectable_ && rows_.moves_for_each_statement())) &&
+      waiter_.has_all_turns() && !rows_.waiting_.has_table_lock) {
+    TRY(protect_reads());
+  }
   if (is_repeatable()) {
-    if (waiter_.has_all_turns() && !rows_.waiting_.has_table_lock) TRY(protect_reads());
     rows_.pages_->get_freshness().set_fresh();
     rows_.waiting_.has_current_snapshot = true;
   }
@@ -130,6 +140,7 @@ Result<bool> WaitingStatement::confirm_execution(RowWaitOptions wait_options) {
 Result<void> WaitingStatement::prepare_side_effect(const RowWaitOptions& wait_options) {
   if (is_repeatable() && (!has_current_snapshot_ || waiter_.lacks_turns() || may_precede_holder()))
     return make_restart_error("the turns of its rows, or a current snapshot");
+  is_protectable_ = (is_protectable_ || is_repeatable()) && !waiter_.lacks_turns();
   options_.is_repeatable = rows_.waiting_.is_in_repeatable_statement = false;
   if (waiter_.lacks_turns()) TRY(confirm_execution(wait_options));
   return {};

@@ -34,6 +34,8 @@ class WaitingStatement {
   ~WaitingStatement();
 
   [[nodiscard]] bool is_repeatable() const;
+  // Returns whether a routine has begun a statement during the current execution.
+  [[nodiscard]] bool has_nested_statement() const;
 
   // Call after each execution, also one that has failed on the data. Returns whether its result
   // stands. If not, and the statement is not repeatable, fails with kSerializationFailure.
@@ -67,6 +69,8 @@ class WaitingStatement {
   std::size_t statement_count_ = 0;
   // The snapshot has every commit that was acknowledged before the statement.
   bool has_current_snapshot_;
+  // Its reads may be protected even if it is not repeatable.
+  bool is_protectable_;
 };
 
 }  // namespace quorate
