@@ -29,6 +29,8 @@ Result<ConnectionState> CommandLoop::run() {
     if (message.type == FrontendType::kTerminate) return ConnectionState::kEnded;
     session_.set_overloaded(reader_.take_queue_delay() > admission_.queue_timeout);
     TRY(serve_message(message));
+    // A Flush, a Close or the remainder of a failed COPY gets no ReadyForQuery.
+    if (!is_between_commands_ && !has_open_pipeline_ && !is_skipping_to_sync_) TRY(end_command());
     // The input that message has read, as for a COPY, says nothing about the next one.
     std::ignore = reader_.take_queue_delay();
     reader_.release_memory();
@@ -127,6 +129,8 @@ Result<CommandLoop::Batch> CommandLoop::read_batch() {
     size += message.get_wire_size();
     if (message.type == FrontendType::kSync) return Batch{reader_.consume(size), BatchEnd::kSync};
     has_flush = has_flush || message.type == FrontendType::kFlush;
+    has_open_pipeline_ |=
+        message.type != FrontendType::kFlush && message.type != FrontendType::kClose;
   }
   return Batch{reader_.consume(size), BatchEnd::kFlush};
 }
@@ -173,6 +177,11 @@ Result<void> CommandLoop::send_ready_for_query() {
   writer_.add_message(BackendType::kReadyForQuery, [&](std::string& output) {
     output.push_back(static_cast<char>(session_.get_transaction_status()));
   });
+  has_open_pipeline_ = false;
+  return end_command();
+}
+
+Result<void> CommandLoop::end_command() {
   // Notifications that arrive during a flush are not announced again.
   do {
     TRY(writer_.flush());

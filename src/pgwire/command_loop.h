@@ -58,6 +58,8 @@ class CommandLoop {
   Result<Message> wait_for_message();
   // Returns whether there were any.
   Result<bool> add_notifications();
+  // Sends all output, and lets notifications follow until the next message.
+  Result<void> end_command();
   Result<void> serve_message(Message message);
   Result<void> serve_query(std::string_view body);
   Result<void> serve_batch();
@@ -76,7 +78,9 @@ class CommandLoop {
   const AdmissionPolicy& admission_;
   // After a failed request, the protocol discards every message up to the next Sync.
   bool is_skipping_to_sync_ = false;
-  // No message has arrived since the last ReadyForQuery was sent.
+  // A message that needs a Sync has arrived since the last ReadyForQuery.
+  bool has_open_pipeline_ = false;
+  // No message has arrived since the last call of end_command.
   bool is_between_commands_ = false;
   bool is_sending_notifications_ = false;
   Waiter notification_waiter_;

@@ -1,5 +1,7 @@
 #include "pgwire/copy_transfer.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <cstdint>
 #include <string>
 
@@ -70,7 +72,24 @@ Result<void> CopyTransfer::begin_copy_both() {
 
 Result<bool> CopyTransfer::flush_and_poll() {
   TRY(writer_.flush());
+  count_waiter_.wait_until([this] { return !is_counting_; });
   return reader_.poll_message(0);
+}
+
+std::size_t CopyTransfer::count_unread_bytes() {
+  constexpr std::size_t kMaxUnreadBytes = std::size_t{16} << 20U;
+  if (!writer_.is_waiting_for_client() || std::exchange(is_counting_, true)) return 0;
+  const absl::Cleanup end_counting = [this] {
+    is_counting_ = false;
+    count_waiter_.notify();
+  };
+  std::size_t byte_count = 0;
+  while (byte_count < kMaxUnreadBytes && reader_.poll_message(byte_count)) {
+    const Result<Message> message = reader_.peek_message(byte_count);
+    if (!message) break;
+    byte_count += message->get_wire_size();
+  }
+  return byte_count;
 }
 
 void CopyTransfer::add_copy_response(BackendType type, ValueFormat format,

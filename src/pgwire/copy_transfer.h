@@ -8,6 +8,7 @@
 
 #include "pgwire/message_reader.h"
 #include "pgwire/message_writer.h"
+#include "runtime/fiber.h"
 #include "sql/copy/copy_channel.h"
 
 namespace quorate::pgwire {
@@ -29,6 +30,7 @@ class CopyTransfer final : public CopyChannel {
 
   Result<void> begin_copy_both() override;
   Result<bool> flush_and_poll() override;
+  std::size_t count_unread_bytes() override;
 
   // Returns what has happened since the last call.
   CopyInState take_copy_in_state() { return std::exchange(state_, CopyInState::kNotEntered); }
@@ -39,6 +41,9 @@ class CopyTransfer final : public CopyChannel {
   MessageReader& reader_;
   MessageWriter& writer_;
   CopyInState state_ = CopyInState::kNotEntered;
+  // count_unread_bytes is using reader_.
+  bool is_counting_ = false;
+  Waiter count_waiter_;
 };
 
 }  // namespace quorate::pgwire

@@ -103,6 +103,9 @@ class ReleasedRepositoryTest : public UpgradeTest {
     options.insert(options.begin(), {"restore", "--repository", repository_, "--data-dir",
                                      target.get_directory(), "--writers=2", "--base-port",
                                      std::to_string(target.get_ports().get_base_port())});
+    // The epochs of that release have no ids.
+    if (std::string_view(GetParam()) == "9e4685c")
+      options.emplace_back("--accept-unverified-history");
     TRY(run_quorate(options));
     return target.start();
   }

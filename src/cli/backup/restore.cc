@@ -124,11 +124,18 @@ class RestoreJob {
   RestoreJob(const BackupReader& reader, ProgressPrinter& progress)
       : reader_(reader), progress_(progress) {}
 
-  Result<void> connect(const std::vector<std::string>& dsns) {
+  // Replaces the sessions by new ones, each of which starts with settings_sql.
+  Result<void> connect(const std::vector<std::string>& dsns, const std::string& settings_sql) {
+    connections_.clear();
     for (const std::string& dsn : dsns) {
       connections_.push_back(
           TRY(client::retry_refused_connection([&] { return open_maintenance_session(dsn); })));
+      TRY(client::execute_with_retries(connections_.back(), settings_sql));
     }
+    return {};
+  }
+
+  Result<void> check_empty_target() {
     const client::Rows steps = TRY(client::execute_with_retries(
         connections_.front(),
         "SELECT 1 FROM quorate_restore_script WHERE stage NOT IN ('locale', 'settings') LIMIT 1"));
@@ -229,11 +236,15 @@ class RestoreJob {
 Result<void> restore_backup(const BackupReader& reader, const RestorePlan& plan,
                             const std::vector<std::string>& dsns, ProgressPrinter& progress) {
   RestoreJob job(reader, progress);
-  TRY(job.connect(dsns));
+  TRY(job.connect(dsns, "SET quorate.restore_mode = on"));
+  TRY(job.check_empty_target());
   TRY(job.check_role_names(plan));
   TRY(job.set_missing_locale(plan));
   for (const RestoreStage& stage : plan.stages) {
     TRY(job.run_stage(stage));
+    // The later stages have only qualified names, and a validation must evaluate its constraint as
+    // an application's session does.
+    if (stage.name == "settings") TRY(job.connect(dsns, "RESET search_path; RESET TimeZone"));
   }
   if (job.get_rejection_count() > 0) {
     return make_error(ErrorCode::kObjectNotInPrerequisiteState,

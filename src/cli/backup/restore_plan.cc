@@ -1,5 +1,6 @@
 #include "cli/backup/restore_plan.h"
 
+#include <algorithm>
 #include <map>
 
 namespace quorate {
@@ -48,6 +49,12 @@ Result<RestorePlan> plan_restore(const BackupReader& reader, std::size_t connect
     progress.print_line_if_due(
         fmt::format("checksums: {} of {} MiB", position.offset >> 20U, reader.get_size() >> 20U));
   }
+  // The function of a CHECK constraint can depend on the stored settings, such as search_path.
+  const auto settings = std::ranges::find(stages, "settings", &StageSteps::name);
+  const auto validation = std::find_if(stages.begin(), settings, [](const StageSteps& stage) {
+    return stage.name == "validation" || stage.name == "partitions";
+  });
+  if (settings != stages.end()) std::rotate(validation, settings, settings + 1);
   for (StageSteps& stage : stages) {
     plan.stages.push_back(divide_steps(std::move(stage), connection_count));
   }

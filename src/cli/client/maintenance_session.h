@@ -24,9 +24,10 @@ inline Result<void> apply_maintenance_settings(client::Connection& connection) {
   return client::disable_outage_timeout(connection);
 }
 
-inline Result<client::Connection> open_maintenance_session(const std::string& dsn) {
+inline Result<client::Connection> open_maintenance_session(
+    const std::string& dsn, client::SocketWaiter& waiter = client::get_blocking_waiter()) {
   constexpr auto kConnectTimeout = std::chrono::seconds(10);
-  client::Connection connection = TRY(client::Connection::open(dsn, kConnectTimeout));
+  client::Connection connection = TRY(client::Connection::open(dsn, kConnectTimeout, waiter));
   connection.set_timeout(kMaintenanceResponseTimeout);
   TRY(apply_maintenance_settings(connection));
   return connection;

@@ -13,35 +13,55 @@ namespace {
 
 constexpr auto kTableTimeout = std::chrono::days(30);
 constexpr auto kProgressInterval = std::chrono::seconds(10);
+constexpr auto kProgressTimeout = std::chrono::seconds(8);
+constexpr int kMaxProgressTimeoutCount = 2;
 constexpr std::string_view kTables = "pg_class c WHERE relkind = 'r'";
 
-// Runs beside the verification of table, so a failure only omits a line.
-void print_progress(const std::string& dsn, const client::Row& table) {
-  const Result<client::Rows> rows =
-      open_maintenance_session(dsn).and_then([&](client::Connection connection) {
-        return connection.execute(fmt::format(
-            "SELECT phase, done, total FROM quorate_scan_progress WHERE relid = {}", table.at(0)));
-      });
-  for (const client::Row& row : rows.value_or(client::Rows())) {
-    fmt::print(stderr, "table \"{}\": {}, {} of {}\n", table.at(1), row.at(0), row.at(1),
-               row.at(2));
-  }
-}
+// Prints the progress of a verification while its connection waits. Ends the wait if the writer
+// does not answer those queries either.
+class ProgressWaiter final : public client::SocketWaiter {
+ public:
+  // table has the OID and the name.
+  ProgressWaiter(const std::string& dsn, const client::Row& table) : dsn_(dsn), table_(table) {}
 
-// table has the OID and the name.
+  bool wait_for_socket(int socket, client::SocketEvent event,
+                       client::Clock::time_point deadline) override {
+    for (int timeout_count = 0; timeout_count < kMaxProgressTimeoutCount;) {
+      const auto progress_time = std::min(deadline, client::Clock::now() + kProgressInterval);
+      if (client::get_blocking_waiter().wait_for_socket(socket, event, progress_time)) return true;
+      if (progress_time == deadline) break;
+      // A writer that refuses the connection is not silent.
+      const bool has_timed_out =
+          !print_progress() && client::Clock::now() >= progress_time + kProgressTimeout;
+      timeout_count = has_timed_out ? timeout_count + 1 : 0;
+    }
+    return false;
+  }
+
+ private:
+  [[nodiscard]] Result<void> print_progress() const {
+    client::Connection connection = TRY(client::Connection::open(dsn_, kProgressTimeout));
+    for (const client::Row& row : TRY(connection.execute(
+             fmt::format("SELECT phase, done, total FROM quorate_scan_progress WHERE relid = {}",
+                         table_.at(0))))) {
+      fmt::print(stderr, "table \"{}\": {}, {} of {}\n", table_.at(1), row.at(0), row.at(1),
+                 row.at(2));
+    }
+    return {};
+  }
+
+  const std::string& dsn_;
+  const client::Row& table_;
+};
+
 Result<client::Rows> list_problems(const std::string& dsn, const client::Row& table) {
-  client::Connection connection = TRY(open_maintenance_session(dsn));
+  ProgressWaiter waiter(dsn, table);
+  client::Connection connection = TRY(open_maintenance_session(dsn, waiter));
   connection.set_timeout(kTableTimeout);
   // Each table has a snapshot of its own, in which it may have been dropped.
-  std::future<Result<client::Rows>> problems = std::async(std::launch::async, [&] {
-    return connection.execute(
-        fmt::format("SELECT unnest(quorate_verify_table(c.oid::regclass)) FROM {} AND c.oid = {}",
-                    kTables, table.at(0)));
-  });
-  while (problems.wait_for(kProgressInterval) == std::future_status::timeout) {
-    print_progress(dsn, table);
-  }
-  return problems.get();
+  return connection.execute(
+      fmt::format("SELECT unnest(quorate_verify_table(c.oid::regclass)) FROM {} AND c.oid = {}",
+                  kTables, table.at(0)));
 }
 
 // Moves on from the writer at first_index while writers fail.

@@ -14,14 +14,6 @@ constexpr std::size_t kMaxPageCount = std::size_t{1} << 22U;
 // No cluster stops, starts from other disks and commits again within this time.
 constexpr Duration kMinRollbackDuration = std::chrono::milliseconds(100);
 
-// Every start from a copy opens new epochs, so only one history has an entry of a log's first
-// epoch.
-bool are_in_first_epochs(const LogHeaders& headers) {
-  return std::ranges::all_of(headers, [](const EntryHeader& header) {
-    return header.position.epoch <= 1 || header.position.index <= 1;
-  });
-}
-
 bool can_follow(const EntryHeader& previous, const EntryHeader& header) {
   if (header.kind != EntryKind::kCommit) return header.position.epoch > previous.position.epoch;
   return header.position.epoch == previous.position.epoch &&
@@ -39,11 +31,10 @@ class ContinuityCheck {
     const BackupStart& start = backup.manifest.start;
     if (!start.since) {
       full_backup_ = &backup.manifest;
-      is_prefix_unique_ = are_in_first_epochs(start.archive.last_headers);
     } else if (!get_indexes(last_headers_).includes(get_indexes(start.archive.last_headers))) {
       // The log files since the previous backup are absent.
-      is_prefix_unique_ = are_in_first_epochs(start.archive.last_headers);
-      if (!is_prefix_unique_) record_possible_rollback();
+      is_prefix_unique_ = false;
+      record_possible_rollback();
     }
     last_headers_ = start.archive.last_headers;
     start_snapshot_ = get_closure(last_headers_);
@@ -69,6 +60,9 @@ class ContinuityCheck {
     if (can_follow(std::exchange(last_headers_.at(slot), entry.header), entry.header) &&
         (is_in_backup || advance_versions(entry))) {
       if (const UnixTime time = get_commit_time(entry); time > 0) add_commit(slot, time);
+      // Every start from a copy opens new epochs, and the backup may have resumed after it.
+      has_restart_in_full_backup_ |= entry.header.kind != EntryKind::kCommit &&
+                                     full_backup_->required.includes(EntryId{slot, index});
       return {};
     }
     return make_error(ErrorCode::kDataCorrupted,
@@ -83,6 +77,9 @@ class ContinuityCheck {
     return last_verified_time_;
   }
 
+  // The pages of the full backup may then be of two histories.
+  [[nodiscard]] bool has_restart_in_full_backup() const { return has_restart_in_full_backup_; }
+
  private:
   // The commit is the last entry of the log.
   void add_commit(Slot slot, UnixTime time) {
@@ -94,8 +91,8 @@ class ContinuityCheck {
         Duration(time - last_commit_time_) >= kMinRollbackDuration) {
       record_possible_rollback();
     }
-    is_prefix_unique_ =
-        get_epoch_id(header.low_water_mark) != 0 || are_in_first_epochs(last_headers_);
+    // Not even a first epoch is unique without an id: a cluster file can create a second volume.
+    is_prefix_unique_ = get_epoch_id(header.low_water_mark) != 0;
     last_commit_time_ = std::max(last_commit_time_, time);
     last_time_ = std::max(last_time_, time);
   }
@@ -139,6 +136,7 @@ class ContinuityCheck {
   const BackupManifest* full_backup_ = nullptr;
   // The archiver would have refused a history without the commits so far.
   bool is_prefix_unique_ = false;
+  bool has_restart_in_full_backup_ = false;
   std::optional<UnixTime> last_verified_time_;
   // The current version of some pages.
   absl::flat_hash_map<PageId, PageVersion> versions_;
@@ -167,13 +165,23 @@ Result<void> check_continuity(const Repository& repository, const BackupChain& c
   TRY(check.add_backup(chain.back()));
   TRY(replay_archive(repository, chain.back().manifest.start.archive, last, add_entry));
   const std::optional<UnixTime> verified_time = check.get_last_verified_time();
-  if (!verified_time || accepts_unverified_history) return {};
-  return make_error(ErrorCode::kObjectNotInPrerequisiteState,
-                    "an earlier release wrote this repository, which does not show whether it "
-                    "mixes two histories of the cluster after {0}. Restore with --to-time {0}, or "
-                    "add --accept-unverified-history if the cluster has not gone back to copies of "
-                    "its disks since then",
-                    format_unix_time(*verified_time));
+  if (accepts_unverified_history) return {};
+  if (check.has_restart_in_full_backup()) {
+    return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                      "an earlier release wrote backup {} while a writer restarted, and it does "
+                      "not show whether it mixes two histories of the cluster. Add "
+                      "--accept-unverified-history if the cluster has not gone back to copies of "
+                      "its disks since that backup started",
+                      chain.front().number);
+  }
+  if (!verified_time) return {};
+  return make_error(
+      ErrorCode::kObjectNotInPrerequisiteState,
+      "an earlier release wrote this repository, which does not show whether it "
+      "mixes two histories of the cluster after {0}. Restore with --to-time {0}, or "
+      "add --accept-unverified-history if the cluster has neither gone back to copies "
+      "of its disks nor been created again since then",
+      format_unix_time(*verified_time));
 }
 
 }  // namespace quorate

@@ -39,6 +39,10 @@ void OccurrenceTracker::add_entry(const ArchivedEntry& archived, UnixTime passed
     phase = add_commit(archived, phase);
   } else if (const std::optional<ClockStep> step = find_clock_step(archived.entry)) {
     phase = add_clock_step(archived, *step, phase);
+  } else if (Log& log = logs_.at(archived.slot);
+             archived.entry.header.kind != EntryKind::kCommit &&
+             std::abs(time_ - log.last_commit.commit_time) <= 2 * kMaxRelayDuration) {
+    log.final_commit_times.push_back(log.last_commit.commit_time);
   }
   std::vector<EntryRange>& ranges = logs_.at(archived.slot).ranges;
   if (phase > ranges.back().phase) ranges.push_back({.phase = phase});
@@ -199,6 +203,24 @@ Phase OccurrenceTracker::add_clock_step(const ArchivedEntry& archived, const Clo
   return phase;
 }
 
+// Returns whether the writer of log may have committed after another's step, and stopped before it
+// logged a step of its own.
+bool OccurrenceTracker::may_have_ended_before_following(const Log& log,
+                                                        const ClockStep& step) const {
+  const UnixTime step_size = step.new_time - step.previous_time;
+  return min_commit_distance_ < step_size &&
+         std::ranges::any_of(
+             log.final_commit_times,
+             [&](UnixTime commit_time) {
+               const auto is_following_step = [&](const ClockStep& own_step) {
+                 return step.previous_time < own_step.new_time && own_step.new_time <= commit_time;
+               };
+               return step.previous_time <= commit_time && time_ < commit_time + step_size &&
+                      commit_time <= step.new_time + kMaxRelayDuration &&
+                      std::ranges::none_of(log.forward_steps, is_following_step);
+             });
+}
+
 // From the first writer's step until the last has followed it, each has a time of its own.
 bool OccurrenceTracker::has_uncertain_commit() const {
   const auto precedes_time = [&](const ClockStep& step) { return step.previous_time <= time_; };
@@ -206,11 +228,13 @@ bool OccurrenceTracker::has_uncertain_commit() const {
     return time_ <= step.new_time && min_commit_distance_ < step.new_time - step.previous_time;
   };
   return std::ranges::any_of(logs_, [&](const Log& leader) {
-    return std::ranges::any_of(leader.forward_steps, precedes_time) &&
-           std::ranges::any_of(logs_, [&](const Log& follower) {
-             return &follower != &leader &&
-                    std::ranges::any_of(follower.forward_steps, follows_time);
-           });
+    return std::ranges::any_of(leader.forward_steps, [&](const ClockStep& step) {
+      return precedes_time(step) && std::ranges::any_of(logs_, [&](const Log& follower) {
+               return &follower != &leader &&
+                      (std::ranges::any_of(follower.forward_steps, follows_time) ||
+                       may_have_ended_before_following(follower, step));
+             });
+    });
   });
 }
 

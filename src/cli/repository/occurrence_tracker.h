@@ -57,6 +57,8 @@ class OccurrenceTracker {
     UnixTime clock_start_time = 0;
     // Those near the restore time.
     std::vector<ClockStep> forward_steps;
+    // Of the last commit of each epoch that has ended near the restore time.
+    std::vector<UnixTime> final_commit_times;
   };
 
   [[nodiscard]] Phase get_dependency_phase(const ArchivedEntry& archived) const;
@@ -66,6 +68,7 @@ class OccurrenceTracker {
   [[nodiscard]] bool may_time_repeat_before(const ArchivedEntry& commit) const;
   [[nodiscard]] bool may_time_occur_before(const ArchivedEntry& commit) const;
   [[nodiscard]] bool is_time_skipped_before(const ArchivedEntry& commit) const;
+  [[nodiscard]] bool may_have_ended_before_following(const Log& log, const ClockStep& step) const;
   // These return the phase of the entry, which is at least min_phase.
   Phase add_commit(const ArchivedEntry& commit, Phase min_phase);
   Phase add_clock_step(const ArchivedEntry& archived, const ClockStep& step, Phase min_phase);

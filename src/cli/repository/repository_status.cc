@@ -12,7 +12,7 @@ Result<NodeReport> create_report(const Repository& repository, UnixTime now) {
   const ArchiveState state = TRY(repository.read_state());
   const Duration lag(std::max<UnixTime>(now - state.end.complete_time, 0));
   NodeReport report{
-      .metrics = {{"archive_lag_milliseconds", static_cast<std::uint64_t>(lag.count() / 1000)},
+      .metrics = {{kArchiveLagMetricName, static_cast<std::uint64_t>(lag.count() / 1000)},
                   {"archive_gaps_total", state.gaps.size()}}};
   if (const std::optional<BackupNumber> number =
           TRY(find_backup(repository, state, std::nullopt))) {

@@ -5,6 +5,8 @@
 
 namespace quorate {
 
+inline constexpr const char* kArchiveLagMetricName = "archive_lag_milliseconds";
+
 // The report is ready if a restore could reach the last few seconds before `now`. Otherwise its
 // detail says why not.
 [[nodiscard]] NodeReport get_repository_report(const Repository& repository, UnixTime now);

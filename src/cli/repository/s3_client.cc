@@ -12,13 +12,16 @@
 #include <thread>
 
 #include "base/check.h"
+#include "cli/client/interrupt.h"
 #include "runtime/crypto.h"
 
 namespace quorate {
 namespace {
 
-constexpr int kMaxTryCount = 6;
+constexpr auto kShortRetryTimeout = std::chrono::seconds(3);
+constexpr auto kRetryTimeout = std::chrono::seconds(60);
 constexpr auto kFirstRetryDelay = std::chrono::milliseconds(100);
+constexpr auto kMaxRetryDelay = std::chrono::milliseconds(1600);
 // For a connection, and for a transfer without progress.
 constexpr auto kTimeoutSeconds = 15L;
 
@@ -105,7 +108,8 @@ Result<S3Response::Status> convert_status(const S3Request& request, std::int64_t
     return S3Response::Status::kConditionFailed;
   }
   if (is_absent) return S3Response::Status::kNotFound;
-  const bool is_transient = status / 100 == 5 || status == 429 || code == "RequestTimeout";
+  const bool is_transient =
+      status / 100 == 5 || status == 408 || status == 429 || code == "RequestTimeout";
   return make_error(is_transient ? ErrorCode::kIoError : ErrorCode::kConfigFileError,
                     "{} {} has failed with HTTP status {} {} {}", request.method, request.url,
                     status, code, error.child_value("Message"));
@@ -160,6 +164,7 @@ Result<S3Response> S3Client::try_request(const S3Request& request) {
     return make_error(ErrorCode::kIoError, "{} {} has failed: {}", request.method, request.url,
                       cause.front() == '\0' ? curl_easy_strerror(result) : cause.data());
   }
+  has_reached_server_ = true;
   auto status = 0L;
   curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status);
   response.status = TRY(convert_status(request, status, response.body));
@@ -175,8 +180,8 @@ Result<S3Response> S3Client::try_request(const S3Request& request) {
 
 Result<S3Response> S3Client::send_request(const S3Request& request) {
   TRY(parse_url(request.url));
-  auto delay = kFirstRetryDelay;
-  for (int try_count = 1;; ++try_count, delay *= 2) {
+  std::optional<std::chrono::steady_clock::time_point> first_failure_time;
+  for (auto delay = kFirstRetryDelay;; delay = std::min(2 * delay, kMaxRetryDelay)) {
     if (request.check_precondition) TRY(request.check_precondition());
     Result<S3Response> response = try_request(request);
     if (response && response->status == S3Response::Status::kNotFound && request.confirms_absence) {
@@ -188,9 +193,12 @@ Result<S3Response> S3Client::send_request(const S3Request& request) {
                        request.method, request.url);
       }
     }
-    if (response || response.error()->code != ErrorCode::kIoError || try_count == kMaxTryCount) {
+    if (response || response.error()->code != ErrorCode::kIoError) return response;
+    const auto now = std::chrono::steady_clock::now();
+    if (!first_failure_time) first_failure_time = now;
+    const bool retries_long = has_reached_server_ && client::check_for_interrupt();
+    if (now - *first_failure_time >= (retries_long ? kRetryTimeout : kShortRetryTimeout))
       return response;
-    }
     std::this_thread::sleep_for(delay);
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -45,7 +46,8 @@ class S3Client {
  public:
   S3Client();
 
-  // Repeats the request a few times after a network or server error, and then fails with kIoError.
+  // Repeats the request after a network or server error, and then fails with kIoError. That takes
+  // a minute, unless the server has never answered or the process has been asked to stop.
   // A repetition of a successful write can report kConditionFailed.
   Result<S3Response> send_request(const S3Request& request);
 
@@ -62,6 +64,7 @@ class S3Client {
   Result<std::map<std::string, std::uint64_t>> list_prefix(const std::string& directory_url,
                                                            const std::string& name_prefix);
 
+  std::atomic<bool> has_reached_server_ = false;
   Mutex mutex_;
   std::vector<Handle> idle_handles_ ABSL_GUARDED_BY(mutex_);
 };

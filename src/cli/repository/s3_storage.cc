@@ -43,8 +43,18 @@ class S3Lock final : public RepositoryLock {
 
   // Returns false if the lock object has changed since `observed`.
   Result<bool> try_acquire(const S3Response& observed) {
-    TRY(put_object(url_, owner_id_, observed.get_unchanged_condition()));
-    if (!TRY(rewrite_lock(""))) return false;
+    for (int try_count = 1;; ++try_count) {
+      TRY(put_object(url_, owner_id_, observed.get_unchanged_condition()));
+      if (TRY(rewrite_lock(""))) break;
+      // The write of a rival can fail this one before it is visible.
+      std::this_thread::sleep_for(kPollInterval);
+      const S3Response current = TRY(client_->send_request({.url = url_}));
+      if (current.etag != observed.etag && !current.body.starts_with(owner_id_)) return false;
+      if (try_count < kMaxWriteTryCount) continue;
+      return make_error(ErrorCode::kFeatureNotSupported,
+                        "cannot lock {}: the server rejects the header {}, although it matches",
+                        url_, current.get_unchanged_condition());
+    }
     for (const char* const condition : {"If-None-Match: *", "If-Match: \"0\""}) {
       if (!TRY(put_object(url_, kReleasedPrefix, condition))) continue;
       return make_error(ErrorCode::kFeatureNotSupported,

@@ -25,6 +25,7 @@ Result<ReadPagesReply> read_pages(BackupJob& job, ControlClient& client, PageId 
                                  .since = job.start.since.value_or(Snapshot()),
                                  .required = get_closure(job.start.archive.last_headers)};
   std::string cause = "no replica answers";
+  bool has_timed_out = false;
   for (const auto deadline = Clock::now() + kProgressTimeout; Clock::now() < deadline;) {
     TRY(check_for_stop(stop));
     const auto scan = job.scheduler.reserve_scan(get_segment(first_page), Clock::now());
@@ -38,7 +39,8 @@ Result<ReadPagesReply> read_pages(BackupJob& job, ControlClient& client, PageId 
     Result<ReadPagesReply> reply = take_reply<ReadPagesReply>(scan->node, reports.front());
     job.scheduler.finish_scan(*scan, reply.has_value(), Clock::now());
     if (reply) return reply;
-    if (Clock::now() >= scan->start_time + timeout) {
+    // One timeout can be that of a stalled node, and says nothing about the link.
+    if (Clock::now() >= scan->start_time + timeout && std::exchange(has_timed_out, true)) {
       job.scan_timeout.compare_exchange_strong(timeout, std::min(2 * timeout, kMaxScanTimeout));
     }
     cause = reply.error()->message;

@@ -39,6 +39,10 @@ class SourceScheduler {
   struct Load {
     Clock::time_point next_start_time;
     std::size_t scan_count = 0;
+    // Until then, the node gets no scan that a node with has_succeeded can take.
+    Clock::time_point avoidance_end_time;
+    // The last scan has.
+    bool has_succeeded = false;
   };
 
   Duration scan_interval_;

@@ -383,7 +383,8 @@ Result<std::optional<Expression>> try_bind_routine_call(StatementState& state,
         select_candidate(catalog, call, routines, arguments, list_convertible_types(arguments));
   // A new routine must not capture a call in stored SQL, such as that of an index.
   if (const auto built_in_types = find_built_in_overload(catalog, call, types)) {
-    if (!candidate || state.context.is_binding_stored_sql) return std::nullopt;
+    if (!candidate || state.context.is_binding_stored_sql || state.context.is_restoring())
+      return std::nullopt;
     const std::array overloads{Overload{*built_in_types, TypeId::kVoid}, candidate->overload};
     const auto selected = select_overload("", CallSyntax::kFunction, overloads, types);
     if (!selected || selected->index == 0) return std::nullopt;

@@ -33,7 +33,8 @@ std::string format_creation(const Catalog& catalog, const PublicationSchema& pub
   for (const PublicationMember& member : publication.members) {
     if (const auto* table = catalog.find_object<TableSchema>(member.object_id)) {
       members.push_back(format_member(catalog, *table, member));
-    } else if (const auto name = catalog.get_namespace_name(member.object_id); !name.empty()) {
+    } else if (const auto name = catalog.get_namespace_name(member.object_id);
+               !name.empty() && catalog.find_namespace(name)) {
       members.push_back("TABLES IN SCHEMA " + quote_identifier(name));
     }
   }

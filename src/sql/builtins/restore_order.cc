@@ -1,5 +1,6 @@
 #include "sql/builtins/restore_order.h"
 
+#include "sql/catalog/partitions.h"
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/relation_references.h"
 #include "sql/ddl/stored_expression.h"
@@ -29,10 +30,11 @@ std::size_t count_required_columns(const IndexSchema& index) {
   return columns.empty() ? 0 : std::ranges::max(columns) + 1;
 }
 
-// Only in CREATE TABLE can a generated column read a later one. Returns how many columns that
-// takes.
+// Only CREATE TABLE can have a partition key, or a generated column that reads a later one. Returns
+// how many columns that takes.
 std::size_t count_inseparable_columns(const TableSchema& table) {
-  std::size_t count = 0;
+  std::size_t count =
+      table.partitioning ? std::ranges::max(table.partitioning->column_indexes) + 1 : 0;
   for (std::size_t index = 0; index < table.columns.size(); ++index) {
     if (!table.columns[index].is_generated()) continue;
     ast::Expression root =
@@ -45,6 +47,13 @@ std::size_t count_inseparable_columns(const TableSchema& table) {
     });
   }
   return count;
+}
+
+bool accept_same_argument_count(const RoutineSchema& left, const RoutineSchema& right) {
+  for (std::size_t count = 0; count <= left.parameters.size() + right.parameters.size(); ++count) {
+    if (left.accepts_argument_count(count) && right.accepts_argument_count(count)) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -71,7 +80,7 @@ RestoreOrder::RestoreOrder(const Catalog& catalog) : catalog_(catalog) {
       }
     }
     for (const IndexSchema& index : table->indexes) {
-      if (index.is_clustered() ? index.is_constraint() && !has_initial_primary_key(*table)
+      if (index.is_clustered() ? has_valid_primary_key(*table) && !has_initial_primary_key(*table)
                                : index.is_readable) {
         indexes_[index.id] = {table, &index};
       }
@@ -79,9 +88,15 @@ RestoreOrder::RestoreOrder(const Catalog& catalog) : catalog_(catalog) {
   }
 }
 
-bool RestoreOrder::has_initial_primary_key(const TableSchema& table) const {
+bool RestoreOrder::has_valid_primary_key(const TableSchema& table) const {
   const IndexSchema& index = table.get_clustered_index();
-  return index.is_constraint() && count_required_columns(index) <= get_initial_column_count(table);
+  return index.is_constraint() &&
+         (!table.partitioning || is_index_valid(catalog_, {&table, &index}));
+}
+
+bool RestoreOrder::has_initial_primary_key(const TableSchema& table) const {
+  return has_valid_primary_key(table) &&
+         count_required_columns(table.get_clustered_index()) <= get_initial_column_count(table);
 }
 
 std::vector<Definition> RestoreOrder::take_definitions(Definition target) {
@@ -150,10 +165,10 @@ void RestoreOrder::add_relation(ObjectId id, std::vector<Definition>& definition
   if (indexes_.contains(id) || catalog_.find_object<ViewSchema>(id) != nullptr) {
     definitions.push_back({id});
   } else if (const auto* routine = catalog_.find_object<RoutineSchema>(id)) {
-    // A routine cannot be overloaded once stored SQL calls it.
+    // A routine cannot be overloaded with as many arguments once stored SQL calls it.
     for (const RoutineSchema* overload :
          catalog_.list_routines(catalog_.get_namespace_of(id), routine->name)) {
-      definitions.push_back({overload->id});
+      if (accept_same_argument_count(*routine, *overload)) definitions.push_back({overload->id});
     }
   } else if (table_steps_.contains(id)) {
     definitions.push_back(table_steps_.at(id));

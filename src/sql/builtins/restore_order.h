@@ -27,6 +27,10 @@ class RestoreOrder {
     return initial_column_counts_.at(table.id);
   }
 
+  // Returns false also if a partition of table lacks the key. Such a key is not among the
+  // definitions: it must follow ATTACH PARTITION, which would make each partition inherit it.
+  [[nodiscard]] bool has_valid_primary_key(const TableSchema& table) const;
+
   // Returns whether the CREATE TABLE of table has a primary key.
   [[nodiscard]] bool has_initial_primary_key(const TableSchema& table) const;
 

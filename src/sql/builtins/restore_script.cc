@@ -75,6 +75,7 @@ class ScriptBuilder {
     TRY(add_types());
     TRY(add_tables_and_sequences());
     TRY(attach_partitions());
+    add_invalid_primary_keys();
     stage_ = "rows";
     add_rows(/*with_relation_names=*/false);
     stage_ = "indexes";
@@ -170,6 +171,14 @@ class ScriptBuilder {
                                         TRY(format_partition_bound(catalog_, *table, formats)))));
     }
     return {};
+  }
+
+  void add_invalid_primary_keys() {
+    for (const TableSchema* table : tables_) {
+      const IndexSchema& index = table->get_clustered_index();
+      if (index.is_constraint() && !order_.has_valid_primary_key(*table))
+        add_step(format_index({table, &index}));
+    }
   }
 
   void attach_indexes() {
@@ -318,9 +327,8 @@ class ScriptBuilder {
   Result<void> add_early_definitions() {
     for (const TableSchema* table : tables_) {
       TRY(add_definitions({table->id, table->columns.size()}));
-      const IndexSchema& index = table->get_clustered_index();
-      if (index.is_constraint() && !order_.has_initial_primary_key(*table)) {
-        TRY(add_definitions({index.id}));
+      if (order_.has_valid_primary_key(*table) && !order_.has_initial_primary_key(*table)) {
+        TRY(add_definitions({table->get_clustered_index().id}));
       }
     }
     for (const auto [table, index] : list_indexes(context_)) {

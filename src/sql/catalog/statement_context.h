@@ -108,6 +108,9 @@ class StatementContext {
     return make_error(ErrorCode::kFeatureNotSupported, "a temporary object needs a session");
   }
 
+  // Returns the setting quorate.restore_mode: the statements are stored SQL from a logical backup.
+  [[nodiscard]] virtual bool is_restoring() const { return false; }
+
   // Returns the namespaces of the setting search_path that exist and that the role may use.
   [[nodiscard]] virtual SearchPath get_session_search_path() const { return {kPublicNamespaceId}; }
 

@@ -33,8 +33,11 @@ Result<std::uint32_t> resolve_routine_text(const StatementContext& context, std:
 }  // namespace
 
 Result<std::uint32_t> CatalogNameResolver::resolve_oid(TypeId type, std::string_view name) {
-  if (type == TypeId::kRegproc || type == TypeId::kRegprocedure)
-    return resolve_routine_text(context_, name);
+  if (type == TypeId::kRegproc || type == TypeId::kRegprocedure) {
+    // A stored name can outlive its routine, and a restore can load it before that routine.
+    const Result<std::uint32_t> oid = resolve_routine_text(context_, name);
+    return context_.is_restoring() ? oid.value_or(0) : oid;
+  }
   const Catalog& catalog = *context_.catalog;
   const SearchPath search_path = context_.get_search_path();
   if (type == TypeId::kRegtype) return get_oid(TRY(resolve_type_text(catalog, name, search_path)));

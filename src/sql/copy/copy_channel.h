@@ -39,6 +39,9 @@ class CopyChannel : public ChunkSource {
   }
   // Sends all output. Returns whether read_chunk can return without waiting.
   virtual Result<bool> flush_and_poll() { return false; }
+  // For another fiber, while the output of that mode is blocked: returns the size of the messages
+  // that read_chunk has yet to return. Otherwise it returns 0.
+  virtual std::size_t count_unread_bytes() { return 0; }
 };
 
 }  // namespace quorate

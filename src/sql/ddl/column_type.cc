@@ -4,6 +4,7 @@
 
 #include "sql/catalog/column_collation.h"
 #include "sql/ddl/constraints.h"
+#include "sql/ddl/publications.h"
 #include "sql/ddl/relation_references.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/stored_expression.h"
@@ -98,6 +99,7 @@ Result<std::optional<Conversion>> define_conversion(CatalogEditor& editor,
       is_plain_conversion(action, syntax)) {
     return std::nullopt;
   }
+  TRY(check_not_filtered(context, old_table, column_index));
   return Conversion{column_index, &action, conversion};
 }
 
@@ -131,6 +133,10 @@ Result<std::vector<std::uint16_t>> change_column_types(
     return converted_columns;
   }
 
+  for (IndexSchema& index : table.indexes) {
+    if (index.is_sharded == old_table.is_sharded_by_default(*old_table.find_index(index.id)))
+      index.is_sharded = table.is_sharded_by_default(index);
+  }
   std::vector<Value> old_row;
   TRY(rewrite_table(context, old_table, table, [&](std::vector<Value>& row) -> Result<void> {
     const ContextScope scope(context, *context.transaction, initial_catalog);

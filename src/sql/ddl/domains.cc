@@ -7,6 +7,8 @@
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_scan.h"
 #include "sql/ddl/types.h"
+#include "types/array.h"
+#include "types/record.h"
 
 namespace quorate {
 namespace {
@@ -31,6 +33,30 @@ std::set<TypeId> list_containing_types(const Catalog& catalog, const TypeSchema&
     }
   }
   return types;
+}
+
+// Calls visit for each value of domain in value, which has the declared type `type`.
+Result<void> visit_domain_values(const Catalog& catalog, TypeId domain, TypeId type,
+                                 const Value& value,
+                                 absl::FunctionRef<Result<void>(const Value&)> visit) {
+  if (type == domain) return visit(value);
+  if (is_array_type(type)) {
+    for (const Value& element : value.is_null() ? std::span<const Value>() : value.get_array()) {
+      TRY(visit_domain_values(catalog, domain, get_element_type(type), element, visit));
+    }
+    return {};
+  }
+  const TypeSchema* schema = catalog.find_type_schema(type);
+  if (schema == nullptr) return {};
+  if (schema->get_kind() == UserTypeKind::kDomain)
+    return visit_domain_values(catalog, domain, schema->base_type.get_declared_id(), value, visit);
+  if (schema->get_kind() != UserTypeKind::kComposite || value.is_null()) return {};
+  const std::span<const Value> fields = RecordView(value).get_fields();
+  for (std::size_t index = 0; index < fields.size(); ++index) {
+    TRY(visit_domain_values(catalog, domain, schema->columns.at(index).type.get_declared_id(),
+                            fields[index], visit));
+  }
+  return {};
 }
 
 // Applies the actions of ALTER DOMAIN to a definition, which the caller stores.
@@ -91,7 +117,8 @@ class DomainAlteration {
   Result<void> operator()(const ast::ValidateConstraint& action) const {
     CheckConstraint& check = *TRY(resolve_check(action.name));
     check.is_validated = true;
-    return validate_columns(ErrorCode::kCheckViolation, check.sql);
+    // A restore validates a constraint after the tables exist.
+    return validate_columns(ErrorCode::kCheckViolation, check.sql, /*allows_nested_values=*/true);
   }
 
   Result<void> operator()(const ast::RenameConstraint& action) const {
@@ -118,15 +145,16 @@ class DomainAlteration {
 
   // Makes the alteration a schema change of each table that stores the domain. Fails with code if
   // condition_sql, unless it is empty, is false for a stored value.
-  [[nodiscard]] Result<void> validate_columns(ErrorCode code,
-                                              std::string_view condition_sql) const {
+  [[nodiscard]] Result<void> validate_columns(ErrorCode code, std::string_view condition_sql,
+                                              bool allows_nested_values = false) const {
     const Catalog& catalog = editor_.get_catalog();
     const std::set<TypeId> types = list_containing_types(catalog, domain_);
     for (const TableSchema* table : catalog.list_objects<TableSchema>()) {
       for (std::size_t index = 0; index < table->columns.size(); ++index) {
         const ColumnSchema& column = table->columns[index];
         if (!types.contains(get_scalar_type(column.type.get_declared_id()))) continue;
-        if (!is_based_on(catalog, column.type, domain_) && !condition_sql.empty()) {
+        if (!is_based_on(catalog, column.type, domain_) && !condition_sql.empty() &&
+            !allows_nested_values) {
           return make_error(
               ErrorCode::kFeatureNotSupported,
               R"(validating domain "{}" inside the arrays or records of column "{}" of table "{}" is not supported)",
@@ -143,13 +171,17 @@ class DomainAlteration {
                                              ErrorCode code, std::string_view condition_sql) const {
     const RowExpression condition =
         TRY(bind_check(context_, domain_.make_value_table(), condition_sql));
-    const auto validate_row = [&](std::string_view /*key*/,
-                                  std::vector<Value>& row) -> Result<void> {
-      const Value result = TRY(condition.evaluate(context_, {&row[column_index], 1}));
+    const auto validate_value = [&](const Value& value) -> Result<void> {
+      const Value result = TRY(condition.evaluate(context_, {&value, 1}));
       if (result.is_null() || result.get_bool()) return {};
       return make_error(
           code, R"(column "{}" of table "{}" contains values that violate the new constraint)",
           table.columns[column_index].name, table.name);
+    };
+    const auto validate_row = [&](std::string_view /*key*/, std::vector<Value>& row) {
+      return visit_domain_values(editor_.get_catalog(), domain_.type,
+                                 table.columns[column_index].type.get_declared_id(),
+                                 row[column_index], validate_value);
     };
     TRY(scan_table(context_, table, {&column_index, 1}, ReadMode::kExclusive, validate_row));
     return {};

@@ -1,6 +1,7 @@
 #include "sql/ddl/namespaces.h"
 
 #include "sql/ddl/drop.h"
+#include "sql/ddl/publications.h"
 #include "sql/ddl/role_commands.h"
 #include "sql/plan/privileges.h"
 
@@ -23,8 +24,9 @@ Result<void> drop_namespace(CatalogEditor& editor, ObjectId id, bool cascades) {
   }
   TRY(drop_objects(editor, member_ids, cascades));
   TRY(drop_empty_namespace(editor, id, cascades));
-  return id == kPublicNamespaceId ? editor.set_option({}, kDroppedPublicOptionName, "")
-                                  : Result<void>();
+  if (id != kPublicNamespaceId) return {};
+  TRY(remove_publication_member(editor, id));
+  return editor.set_option({}, kDroppedPublicOptionName, "");
 }
 
 }  // namespace

@@ -266,9 +266,11 @@ Result<void> end_inheritance(CatalogEditor& editor, ObjectId table_id) {
 
 bool can_inherit_index(const IndexSchema& index, const IndexSchema& inherited) {
   // A scan of the partitioned table relies on the order of its primary key in every partition.
-  const bool has_kind = inherited.is_constraint()
+  const bool has_kind = inherited.is_clustered()
                             ? index.kind == inherited.kind
-                            : index.is_unique() == inherited.is_unique() && !index.columns.empty();
+                            : index.is_unique() == inherited.is_unique() &&
+                                  !index.columns.empty() &&
+                                  (index.is_constraint() || !inherited.is_constraint());
   return has_kind && index.predicate_sql == inherited.predicate_sql &&
          index.are_nulls_equal == inherited.are_nulls_equal &&
          index.included_columns == inherited.included_columns &&

@@ -58,7 +58,8 @@ class BoundBuilder {
   Result<BoundValue> evaluate_value(const ast::Expression& expression, std::size_t position,
                                     std::string& key) {
     StatementContext& context = editor_.get_context();
-    const Type type = table_.columns[partitioning_.column_indexes[position]].type;
+    // A later constraint of a domain can exclude a bound, which a restore must still accept.
+    const Type type = table_.columns[partitioning_.column_indexes[position]].type.get_base_type();
     const Value value =
         TRY(TRY(RowExpression::create(expression, context, nullptr, type, "partition bounds"))
                 .evaluate(context));

@@ -392,6 +392,34 @@ bool has_changed_partitioned_table(CatalogEditor& editor, const Catalog& old_cat
       });
 }
 
+Result<void> check_not_filtered(StatementContext& context, const TableSchema& table,
+                                std::uint16_t column_index) {
+  for (const PublicationSchema* publication : context.catalog->list_objects<PublicationSchema>()) {
+    const PublicationMember* member = find_member(*publication, table.id);
+    if (member == nullptr || member->filter_sql.empty() ||
+        std::ranges::count(TRY(analyze_filter(context, table, member->filter_sql)), column_index) ==
+            0) {
+      continue;
+    }
+    return make_error(
+        ErrorCode::kFeatureNotSupported,
+        R"(cannot alter type of column "{}", which the WHERE clause of publication "{}" reads)",
+        table.columns[column_index].name, publication->name);
+  }
+  return {};
+}
+
+Result<void> remove_publication_member(CatalogEditor& editor, ObjectId id) {
+  for (const PublicationSchema* stored : editor.get_catalog().list_objects<PublicationSchema>()) {
+    if (find_member(*stored, id) == nullptr) continue;
+    PublicationSchema publication = *stored;
+    std::erase_if(publication.members,
+                  [&](const PublicationMember& member) { return member.object_id == id; });
+    TRY(editor.put_object(std::move(publication)));
+  }
+  return {};
+}
+
 Result<void> rename_filtered_column(CatalogEditor& editor, ObjectId table_id,
                                     std::string_view old_name, std::string_view new_name) {
   for (const PublicationSchema* stored : editor.get_catalog().list_objects<PublicationSchema>()) {

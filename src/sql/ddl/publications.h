@@ -27,6 +27,14 @@ Result<void> update_published_tables(CatalogEditor& editor);
 // partitions. The descriptions of its partitions can then be outdated.
 [[nodiscard]] bool has_changed_partitioned_table(CatalogEditor& editor, const Catalog& old_catalog);
 
+// Fails if the WHERE clause of a publication reads the column. A conversion of its values would
+// move rows out of that condition, and no consumer would be told.
+Result<void> check_not_filtered(StatementContext& context, const TableSchema& table,
+                                std::uint16_t column_index);
+
+// Removes the object id from every publication. Only an id that can be reused needs that.
+Result<void> remove_publication_member(CatalogEditor& editor, ObjectId id);
+
 // Call before the table with the renamed column is stored.
 Result<void> rename_filtered_column(CatalogEditor& editor, ObjectId table_id,
                                     std::string_view old_name, std::string_view new_name);

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "sql/binder/binder.h"
+#include "sql/catalog/object_names.h"
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/role_commands.h"
@@ -42,6 +43,22 @@ Result<Type> resolve_parameter_type(const StatementContext& context,
   return type.is_domain() ? type : Type{type.id};
 }
 
+// pg_dump casts a NULL default to the type of its parameter, and stored SQL cannot name a
+// polymorphic type or the row type of a table.
+const ast::Expression& remove_null_cast(const StatementContext& context,
+                                        const ast::Expression& expression, Type type) {
+  const auto* cast = std::get_if<ast::Cast>(&expression.node);
+  if (cast == nullptr ||
+      (!is_polymorphic_type(type.id) && check_not_row_type(*context.catalog, type.id))) {
+    return expression;
+  }
+  const auto* literal = std::get_if<ast::Literal>(&expression.operands.front().node);
+  const bool is_redundant =
+      literal != nullptr && literal->kind == ast::Literal::Kind::kNull &&
+      resolve_parameter_type(context, {.name = cast->type}).value_or(Type()) == type;
+  return is_redundant ? expression.operands.front() : expression;
+}
+
 Result<void> add_parameter(StatementContext& context, const ast::CreateRoutine::Parameter& syntax,
                            RoutineSchema& routine) {
   RoutineParameter parameter{.name = syntax.name, .mode = syntax.mode};
@@ -50,8 +67,9 @@ Result<void> add_parameter(StatementContext& context, const ast::CreateRoutine::
   if (syntax.default_value) {
     if (!parameter.is_input())
       return make_definition_error("only an input parameter can have a default");
-    parameter.default_sql = TRY(format_default(
-        context, is_polymorphic_type(type) ? Type() : parameter.type, *syntax.default_value));
+    parameter.default_sql =
+        TRY(format_default(context, is_polymorphic_type(type) ? Type() : parameter.type,
+                           remove_null_cast(context, *syntax.default_value, parameter.type)));
     // Unlike a column, a parameter without a default is a required one.
     if (parameter.default_sql.empty()) parameter.default_sql = "NULL";
   }

@@ -94,7 +94,8 @@ class Proposer {
     const bool loses_writes = has_read(old_table)
                                   ? discards_data || reuses_name || changes_writes(old_table)
                                   : discards_data && reuses_name && shows_order;
-    if (!loses_writes && !uses.has_read_other_index(old_table)) return {};
+    if (!loses_writes && !uses.has_read_other_index(old_table) && !obsoletes_changes(old_table))
+      return {};
     return exclude_concurrent_writes(old_table);
   }
 
@@ -271,13 +272,30 @@ class Proposer {
                });
       });
     };
-    return table->name != old_table.name ||
-           catalog_->get_namespace_of(table->id) != old_catalog_.get_namespace_of(table->id) ||
+    return is_renamed(old_table, *table) ||
            std::ranges::mismatch(old_table.columns, table->columns, is_same_column).in1 !=
                old_table.columns.end() ||
            adds_unvalidated(table->checks, old_table.checks) ||
            adds_unvalidated(table->foreign_keys, old_table.foreign_keys) ||
            encode(table->triggers) != encode(old_table.triggers);
+  }
+
+  // Returns whether the change feed could send a concurrent write after a change of this
+  // transaction, with a name or a column that no longer exists at that point.
+  [[nodiscard]] bool obsoletes_changes(const TableSchema& old_table) const {
+    if (context_.changes.is_empty() || old_table.published_table_id == 0) return false;
+    const auto* table = catalog_->find_object<TableSchema>(old_table.id);
+    const auto is_same_column = [](const ColumnSchema& left, const ColumnSchema& right) {
+      return left.id == right.id && left.name == right.name;
+    };
+    return table == nullptr || is_renamed(old_table, *table) ||
+           std::ranges::mismatch(old_table.columns, table->columns, is_same_column).in1 !=
+               old_table.columns.end();
+  }
+
+  [[nodiscard]] bool is_renamed(const TableSchema& old_table, const TableSchema& table) const {
+    return table.name != old_table.name ||
+           catalog_->get_namespace_of(table.id) != old_catalog_.get_namespace_of(table.id);
   }
 
   Result<bool> has_read_counter(const TableSchema& old_table) const {

@@ -4,6 +4,7 @@
 
 #include "sql/catalog/default_format_scope.h"
 #include "sql/evaluator/evaluator.h"
+#include "sql/table/change_recorder.h"
 #include "sql/table/constraint_violation.h"
 #include "sql/table/referenced_keys.h"
 #include "sql/table/row_format.h"
@@ -41,15 +42,6 @@ Failure make_rerouting_error(StatementContext& context, const TableSchema& table
 bool is_key_column(const TableSchema& table, std::size_t column_index) {
   return std::ranges::count(table.get_clustered_index().columns, column_index,
                             &IndexColumn::column_index) > 0;
-}
-
-// Equal values can differ, as 1.0 and 1.00 do.
-bool have_same_encoding(Type type, const Value& left, const Value& right) {
-  std::string left_field;
-  std::string right_field;
-  append_value_field(type, left, left_field);
-  append_value_field(type, right, right_field);
-  return left_field == right_field;
 }
 
 }  // namespace
@@ -111,6 +103,8 @@ Result<bool> RowModifier::check_updated_partition_key() {
                       modify_.table->name);
   }
   if (!modify_.is_routed) TRY(partition_constraint_.check_row(*frame_.context, row_));
+  // A publication of updates without deletions would send only the insertion.
+  TRY(check_replica_identity(*modify_.table, TriggerEvent::kUpdate));
   is_row_moving_ = true;
   return false;
 }

@@ -178,10 +178,10 @@ std::string simplify_relation_names(std::string_view statement, const std::set<i
     }
     replace_token(end_index, PG_QUERY__TOKEN__ASCII_42, "");
     std::size_t start_index = index;
-    if (replace_token(index - 1, PG_QUERY__TOKEN__ONLY, "")) {
+    if (replace_token(index - 1, PG_QUERY__TOKEN__ONLY, "ONLY")) {
       start_index -= 1;
     } else if (index > 0 && tokens[index - 1].text == "(" &&
-               replace_token(index - 2, PG_QUERY__TOKEN__ONLY, "")) {
+               replace_token(index - 2, PG_QUERY__TOKEN__ONLY, "ONLY")) {
       start_index -= 2;
       replacements[get_position(index - 1)] = "";
       replace_token(end_index, PG_QUERY__TOKEN__ASCII_41, "");
@@ -189,6 +189,21 @@ std::string simplify_relation_names(std::string_view statement, const std::set<i
     replace_token(start_index - 1, PG_QUERY__TOKEN__TABLE, "SELECT * FROM");
   }
   return replace_column_references(statement, replacements);
+}
+
+std::map<int, int> find_only_keywords(std::string_view statement) {
+  std::vector<Token> tokens;
+  call_in_background_if(statement.size() > kMaxForegroundTextBytes,
+                        [&] { tokens = scan_tokens(statement); });
+  const auto get_position = [&](std::size_t index) {
+    return static_cast<int>(tokens[index].text.data() - statement.data()) + 1;
+  };
+  std::map<int, int> positions;
+  for (std::size_t index = 0; index + 1 < tokens.size(); ++index) {
+    if (tokens[index].kind == PG_QUERY__TOKEN__ONLY)
+      positions[get_position(index + 1)] = get_position(index);
+  }
+  return positions;
 }
 
 std::string cast_calls(std::string_view statement, const std::map<int, std::string>& type_names) {

@@ -48,8 +48,11 @@ struct SplitText {
 [[nodiscard]] std::string replace_column_references(std::string_view statement,
                                                     const std::map<int, std::string>& replacements);
 
-// Returns statement without ONLY and `*` at each relation name whose position is in positions, and
-// with SELECT * FROM instead of a TABLE before it.
+// Returns the position of each keyword ONLY, by that of the next token.
+[[nodiscard]] std::map<int, int> find_only_keywords(std::string_view statement);
+
+// Returns statement without parentheses and `*` at each relation name whose position is in
+// positions, and with SELECT * FROM instead of a TABLE before it.
 [[nodiscard]] std::string simplify_relation_names(std::string_view statement,
                                                   const std::set<int>& positions);
 

@@ -232,10 +232,21 @@ Result<Value> call_trigger(SessionContext& context, const TriggerCall& call) {
 }
 
 Result<void> validate_routine(SessionContext& context, const RoutineSchema& routine) {
-  RoutineScope scope(context, routine);
+  const auto checks_bodies = [&]() -> Result<bool> {
+    const SettingValue setting = TRY(context.settings.get_setting("check_function_bodies"));
+    return TRY(parse_text({TypeId::kBool}, setting.value, context.evaluation)).get_bool();
+  };
+  RoutineSchema checked_routine = routine;
+  if (!TRY(checks_bodies())) {
+    // A restore creates the roles last. Each call checks the clause again.
+    std::erase_if(checked_routine.settings, [&](const RoutineSetting& setting) {
+      return absl::EqualsIgnoreCase(setting.name, "role") &&
+             context.catalog->find_role(setting.value) == nullptr;
+    });
+  }
+  RoutineScope scope(context, checked_routine);
   TRY(scope.apply_settings());
-  const SettingValue setting = TRY(context.settings.get_setting("check_function_bodies"));
-  if (!TRY(parse_text({TypeId::kBool}, setting.value, context.evaluation)).get_bool()) return {};
+  if (!TRY(checks_bodies())) return {};
   CompiledProgram compiled{.program = TRY(compile_routine(routine))};
   if (routine.language != RoutineLanguage::kSql || compiled.program.signature.is_polymorphic)
     return {};

@@ -1,7 +1,7 @@
 #include "sql/replication/change_decoder.h"
 
 #include "sql/catalog/catalog_store.h"
-#include "types/comparison.h"
+#include "sql/table/row_format.h"
 
 namespace quorate {
 namespace {
@@ -41,6 +41,7 @@ Result<void> ChangeDecoder::decode_record(Transaction& snapshot, const FeedRecor
     for (Decoder decoder(bytes); decoder.read(change); bytes = decoder.get_remainder()) {
       TRY(decode_change(snapshot, change));
       lsn_ += change.size();
+      if (handle_progress) TRY(handle_progress());
     }
     if (has_remainder) {
       remainder.erase(0, remainder.size() - bytes.size());
@@ -83,8 +84,7 @@ Result<void> ChangeDecoder::decode_row_change(const CachedTable& table, const Ta
   TRY(decode_row(table.identity_decoder, change.old_row, old_row_));
   TRY(decode_row(table.row_decoder, change.new_row, new_row_));
   const auto is_unchanged = [&](std::uint16_t index) {
-    return std::is_eq(
-        compare_values(schema.columns[index].type.id, old_row_[index], new_row_[index]));
+    return have_same_encoding(schema.columns[index].type, old_row_[index], new_row_[index]);
   };
   if (change.old_row && change.new_row && schema.replica_identity != ReplicaIdentity::kFull &&
       std::ranges::all_of(table.version.identity_columns, is_unchanged)) {

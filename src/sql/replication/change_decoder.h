@@ -22,6 +22,9 @@ class ChangeDecoder {
   // Keeps only one change in memory at a time.
   Result<void> decode_record(Transaction& snapshot, const FeedRecord& record);
 
+  // If set, it is called after each change, also one without a message.
+  std::function<Result<void>()> handle_progress;
+
  private:
   struct CachedTable {
     CachedTable(PublishedTable description, ObjectId id);

@@ -17,8 +17,10 @@ constexpr Duration kBatchInterval = 50ms;
 constexpr Duration kPollInterval = 10ms;
 constexpr Duration kConfirmationInterval = 100ms;
 constexpr Duration kMaxKeepaliveInterval = 10'000ms;
-// While it decodes, the stream reads the client's messages after this many messages and records.
+// While it decodes, the stream reads the client's messages after this many changes and records, or
+// bytes of output.
 constexpr std::uint64_t kStepsPerPoll = 1024;
+constexpr std::size_t kBytesPerPoll = std::size_t{256} << 10U;
 
 // A later attempt can succeed, and a lasting outage fails the next snapshot.
 bool is_transient(const Error& error) {
@@ -38,7 +40,9 @@ class ChangeStream {
         plugin_(*plugin),
         decoder_(context, std::move(plugin), std::bind_front(&ChangeStream::send_data, this)),
         status_(std::move(consumer)),
-        record_reply_(std::move(record_reply)) {}
+        record_reply_(std::move(record_reply)) {
+    decoder_.handle_progress = [this] { return count_step(); };
+  }
 
   Result<void> send_changes(Lsn start_lsn) {
     std::unique_ptr<Transaction> snapshot = TRY(runner_.begin({}));
@@ -118,8 +122,8 @@ class ChangeStream {
     if (record.number != std::exchange(timed_record_number_, record.number))
       send_time_ = context_.read_clock();
     append_big_endian(send_time_, message_);
-    TRY(channel_.write_chunk(message_.append(data)));
-    return count_step();
+    unpolled_bytes_ += data.size();
+    return channel_.write_chunk(message_.append(data));
   }
 
   Result<void> send_keepalive(bool requests_reply) {
@@ -132,7 +136,9 @@ class ChangeStream {
   }
 
   Result<void> count_step() {
-    return ++step_count_ % kStepsPerPoll == 0 ? exchange_messages() : Result<void>();
+    if (++step_count_ % kStepsPerPoll != 0 && unpolled_bytes_ < kBytesPerPoll) return {};
+    unpolled_bytes_ = 0;
+    return exchange_messages();
   }
 
   Result<void> exchange_messages() {
@@ -202,6 +208,7 @@ class ChangeStream {
   // The client has sent CopyDone.
   bool has_ended_ = false;
   std::uint64_t step_count_ = 0;
+  std::size_t unpolled_bytes_ = 0;
   MonotonicTime batch_start_time_;
   MonotonicTime next_batch_time_ = get_time();
   MonotonicTime next_confirmation_time_ = get_time();

@@ -185,7 +185,8 @@ class Pgoutput final : public OutputPlugin {
     const TableSelection& selection = *TRY(load_selection(table));
     message_.assign(1, get_event_name(change.event).front());
     append_big_endian(TRY(write_relation(selection)), message_);
-    if (!change.old_row.empty()) {
+    // The row of a table without columns is empty too.
+    if (!change.old_row.empty() || change.event == TriggerEvent::kDelete) {
       message_ += table.table.replica_identity == ReplicaIdentity::kFull ? 'O' : 'K';
       TRY(append_tuple(table.table, selection, change.old_row));
     }

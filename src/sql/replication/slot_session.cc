@@ -94,29 +94,26 @@ Result<void> check_new_slot(SessionContext& context, const ReplicationSlot& slot
                     slot.name);
 }
 
-// Returns nullopt if the snapshot has become outdated, as by another batch.
+// Returns nullopt if another batch has been appended since snapshot, or if snapshot has other
+// versions than recorded_versions.
 Result<std::optional<CreatedSlot>> try_create_slot(SessionContext& context,
-                                                   std::unique_ptr<Transaction> snapshot,
+                                                   Transaction& transaction, Transaction& snapshot,
+                                                   const std::vector<ObjectId>& recorded_versions,
                                                    ReplicationSlot slot) {
-  const auto catalog = TRY(context.shared.catalogs.get_catalog(*snapshot));
+  if (TRY(list_published_versions(context, snapshot)) != recorded_versions) return std::nullopt;
+  const auto catalog = TRY(context.shared.catalogs.get_catalog(snapshot));
   const ObjectOption* const recording = find_full_recording(*catalog);
-  const PendingBatch batch = TRY(collect_pending_batch(*snapshot));
-  std::optional<CreatedSlot> created({batch.end_lsn, snapshot->export_snapshot()});
-  snapshot.reset();
+  // The drop of another slot may have ended the recording.
+  if (needs_full_recording(slot) &&
+      (recording == nullptr ||
+       !TRY(validate_full_recording(context, transaction, recording->id)))) {
+    return std::nullopt;
+  }
+  const PendingBatch batch = TRY(collect_pending_batch(snapshot));
+  if (!TRY(try_append_batch(transaction, batch))) return std::nullopt;
   slot.confirmed_lsn = batch.end_lsn;
-  bool is_appended = false;
-  TRY(context.independent_runner->run_one_shot({}, [&](Transaction& transaction) -> Result<void> {
-    is_appended = false;
-    // The drop of another slot may have ended the recording since the snapshot.
-    if (needs_full_recording(slot) &&
-        (recording == nullptr ||
-         !TRY(validate_full_recording(context, transaction, recording->id)))) {
-      return {};
-    }
-    is_appended = TRY(try_append_batch(transaction, batch));
-    return is_appended ? insert_slot(transaction, slot) : Result<void>();
-  }));
-  return is_appended ? created : std::nullopt;
+  TRY(insert_slot(transaction, std::move(slot)));
+  return CreatedSlot{batch.end_lsn, snapshot.export_snapshot()};
 }
 
 Result<CreatedSlot> retry_slot_creation(SessionContext& context, ReplicationSlot slot) {
@@ -129,13 +126,18 @@ Result<CreatedSlot> retry_slot_creation(SessionContext& context, ReplicationSlot
     if (slot.is_temporary)
       slot.owner = make_owner(context, get_slot_session(context, *snapshot).token);
     std::vector<ObjectId> versions = TRY(list_published_versions(context, *snapshot));
+    snapshot.reset();
     if (versions == recorded_versions) {
-      std::optional<CreatedSlot> created = TRY(try_create_slot(context, std::move(snapshot), slot));
+      std::optional<CreatedSlot> created;
+      TRY(run_batch_transaction(
+          runner, [&](Transaction& transaction, Transaction& batch_snapshot) -> Result<void> {
+            created = TRY(try_create_slot(context, transaction, batch_snapshot, versions, slot));
+            return {};
+          }));
       if (!created) continue;
       return std::move(*created);
     }
     // G4: a writer that has yet to apply a publication can still commit without a record.
-    snapshot.reset();
     TRY(convert_unknown_outcome(runner.run_one_shot({}, [](Transaction& transaction) {
       transaction.mark_schema_change(kBarrierTree);
       return Result<void>();

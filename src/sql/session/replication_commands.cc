@@ -1,5 +1,7 @@
 #include "sql/session/replication_commands.h"
 
+#include "runtime/fiber.h"
+#include "sql/copy/copy_channel.h"
 #include "sql/replication/change_stream.h"
 #include "sql/replication/slot_session.h"
 #include "sql/session/simple_query.h"
@@ -9,6 +11,41 @@
 
 namespace quorate {
 namespace {
+
+// Closes the connection of a consumer that has been silent for wal_sender_timeout. It does not run
+// on the fiber of the stream, which a consumer that does not read blocks.
+class ReplyTimer {
+ public:
+  explicit ReplyTimer(SessionContext& context) : context_(context) {}
+
+  // unread_bytes is the size of the replies that have arrived, and that the stream has yet to read.
+  void restart(std::size_t unread_bytes = 0) {
+    unread_bytes_ = unread_bytes;
+    timer_.start(context_.settings.get_values().wal_sender_timeout);
+  }
+
+ private:
+  static constexpr std::size_t kStackBytes = std::size_t{256} << 10U;
+
+  void handle_expiry() {
+    const std::size_t old_unread_bytes = unread_bytes_;
+    const std::size_t unread_bytes = context_.sink.get_copy_channel().count_unread_bytes();
+    if (unread_bytes > old_unread_bytes) {
+      restart(unread_bytes);
+      return;
+    }
+    context_.close_connection(
+        make_error(ErrorCode::kIdleSessionTimeout,
+                   "terminating replication connection due to wal_sender_timeout")
+            .value());
+  }
+
+  SessionContext& context_;
+  std::size_t unread_bytes_ = 0;
+  FiberGroup fibers_{context_.shared.loop, kStackBytes};
+  StatementTimer timer_{context_.shared.loop,
+                        [this] { fibers_.spawn([this] { handle_expiry(); }); }};
+};
 
 // Each overload returns the command tag.
 class CommandExecutor {
@@ -58,13 +95,7 @@ class CommandExecutor {
 
   Result<std::string_view> operator()(const StartReplication& command) {
     TRY(check_no_block("START_REPLICATION"));
-    // A timer, because a client that does not read blocks the stream.
-    StatementTimer timer(context_.shared.loop, [this] {
-      context_.close_connection(
-          make_error(ErrorCode::kIdleSessionTimeout,
-                     "terminating replication connection due to wal_sender_timeout")
-              .value());
-    });
+    ReplyTimer timer(context_);
     TRY(stream_changes(
         context_, command,
         {.role_id = context_.role_id,
@@ -72,7 +103,7 @@ class CommandExecutor {
          .application_name = TRY(context_.settings.get_setting("application_name")).value,
          .client_address = connection_.client_address,
          .start_time = connection_.start_time},
-        [&] { timer.start(context_.settings.get_values().wal_sender_timeout); }));
+        [&] { timer.restart(); }));
     // PostgreSQL completes the copy and the command separately, and its clients expect both.
     context_.sink.add_command_complete("COPY", 0);
     return "START_REPLICATION";

@@ -332,6 +332,7 @@ constexpr auto kDefinitions = std::to_array<SettingDefinition>({
     {"quorate.on_conflict", "error", store_conflict_policy},
     {"quorate.outage_timeout", "10s", store_timeout<&Values::outage_timeout>},
     {"quorate.read_consistency", "session", store_read_consistency},
+    {"quorate.restore_mode", "off", store_boolean<&Values::is_restoring>, kPrivileged},
     // Settings::set_value accepts other roles, which a session cannot start with.
     {"role", kNoRole, accept_only<kNoRole>},
     {"row_security", "on", accept_boolean},

@@ -61,6 +61,7 @@ struct SettingValues {
   IsolationLevel default_isolation = IsolationLevel::kRepeatableRead;
   bool is_read_only_by_default = false;
   bool is_deferrable_by_default = false;
+  bool is_restoring = false;
   // Absent unless the current transaction has set them.
   std::optional<IsolationLevel> isolation;
   std::optional<bool> is_read_only;

@@ -83,7 +83,7 @@ std::string format_index_definition(IndexReference index, std::string_view table
   std::string clauses = format_include_clause(index);
   if (index.index->are_nulls_equal) clauses += " NULLS NOT DISTINCT";
   if (index.index->is_sharded != index.table->is_sharded_by_default(*index.index)) {
-    clauses = fmt::format(" WITH (shard_by_writer='{}')", index.index->is_sharded ? "on" : "off");
+    clauses += fmt::format(" WITH (shard_by_writer='{}')", index.index->is_sharded ? "on" : "off");
   }
   if (!index.index->predicate_sql.empty()) clauses += " WHERE " + index.index->predicate_sql;
   return fmt::format("CREATE {}INDEX {} ON {}{} USING btree ({}){}",

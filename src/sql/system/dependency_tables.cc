@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "sql/catalog/partitions.h"
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/relation_references.h"
 #include "sql/system/catalog_listing.h"
@@ -21,6 +22,7 @@ constexpr ObjectId kPgRewriteId = 2618;
 constexpr char kNormal = 'n';
 constexpr char kAutomatic = 'a';
 constexpr char kInternal = 'i';
+constexpr char kPartition = 'P';
 
 // A class is the id of the catalog table that lists the object.
 struct DependencyEntry {
@@ -100,6 +102,23 @@ void add_table_part_dependencies(const StatementContext& context, Dependencies& 
   }
 }
 
+// pg_dump omits an inherited trigger that is in the state of its source, and its dependencies. So
+// each trigger depends on its sources at all levels.
+void add_trigger_dependencies(const StatementContext& context, Dependencies& entries) {
+  for (const TableSchema* table : list_schemas<TableSchema>(context)) {
+    for (const TriggerSchema& trigger : table->triggers) {
+      ObjectId source_id = trigger.inherited_id;
+      for (const TableSchema* ancestor : list_partition_ancestors(*context.catalog, *table)) {
+        const auto source = std::ranges::find(ancestor->triggers, source_id, &TriggerSchema::id);
+        if (source == ancestor->triggers.end()) break;
+        entries.push_back({kPgTriggerId, trigger.id, kPgTriggerId, source_id,
+                           source_id == trigger.inherited_id ? kPartition : kNormal});
+        source_id = source->inherited_id;
+      }
+    }
+  }
+}
+
 // In PostgreSQL, the query of a view is a rule. Here the rule has the id of its view.
 void add_view_dependencies(const StatementContext& context, Dependencies& entries) {
   for (const ViewSchema* view : list_schemas<ViewSchema>(context)) {
@@ -129,6 +148,7 @@ Result<Dependencies> list_dependency_entries(const StatementContext& context) {
   }
   add_sequence_dependencies(context, entries);
   add_table_part_dependencies(context, entries);
+  add_trigger_dependencies(context, entries);
   add_view_dependencies(context, entries);
   return entries;
 }

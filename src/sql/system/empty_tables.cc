@@ -61,6 +61,7 @@ constexpr auto kEmptyTables = std::to_array<EmptyTable>({
      "subtwophasestate:char "
      "subdisableonerr:bool subconninfo:text subslotname:name subsynccommit:text "
      "subpublications:text[]"},
+    {6102, "pg_subscription_rel", "srsubid srrelid srsubstate:char srsublsn:pg_lsn"},
     {12338, "pg_user_mappings", "umid srvid srvname:name umuser usename:name umoptions:text[]"},
     {3576, "pg_transform", "oid trftype trflang trffromsql trftosql"},
     {3602, "pg_ts_config", "oid cfgname:name cfgnamespace cfgowner cfgparser"},

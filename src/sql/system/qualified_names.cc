@@ -55,7 +55,8 @@ Result<TracedQuery> trace_view_query(StatementContext& context, std::string_view
 // Returns, by position, the replacements that turn each relation which has gained columns since the
 // creation of view into a subquery of its old columns.
 std::map<int, std::string> format_old_relations(const Catalog& catalog, const ViewSchema& view,
-                                                const BindingTrace& trace) {
+                                                std::string_view sql, const BindingTrace& trace) {
+  const std::map<int, int> only_positions = find_only_keywords(sql);
   std::map<int, std::string> replacements;
   for (const BindingTrace::RelationName& name : trace.relation_names) {
     const auto dependency = std::ranges::find(view.dependencies, name.id);
@@ -66,9 +67,11 @@ std::map<int, std::string> format_old_relations(const Catalog& catalog, const Vi
         columns, view.column_id_limits[dependency - view.dependencies.begin()], {},
         &ColumnSchema::id);
     if (first_new == columns.end()) continue;
+    const bool has_only = only_positions.contains(name.position);
+    if (has_only) replacements[only_positions.at(name.position)] = "";
     replacements[name.position] =
-        fmt::format("(SELECT {} FROM {}) {}", format_column_names({columns.begin(), first_new}),
-                    format_relation_id(catalog, name.id),
+        fmt::format("(SELECT {} FROM {}{}) {}", format_column_names({columns.begin(), first_new}),
+                    has_only ? "ONLY " : "", format_relation_id(catalog, name.id),
                     name.has_alias ? "" : quote_identifier(relation->name));
   }
   return replacements;
@@ -76,7 +79,8 @@ std::map<int, std::string> format_old_relations(const Catalog& catalog, const Vi
 
 Result<std::string> hide_new_columns(StatementContext& context, const ViewSchema& view,
                                      std::string_view sql, const BindingTrace& trace) {
-  std::map<int, std::string> replacements = format_old_relations(*context.catalog, view, trace);
+  std::map<int, std::string> replacements =
+      format_old_relations(*context.catalog, view, sql, trace);
   // The column of a subquery cannot be qualified by a schema, which these replacements remove.
   const Result<TracedQuery> expanded =
       trace_view_query(context, replace_column_references(sql, trace.column_references), &view);

@@ -47,6 +47,11 @@ Failure make_identity_error(const TableSchema& table, TriggerEvent event) {
 
 }  // namespace
 
+Result<void> check_replica_identity(const TableSchema& table, TriggerEvent event) {
+  if (!table.refused_events.has_event(event)) return {};
+  return make_identity_error(table, event);
+}
+
 ChangeRecorder::ChangeRecorder(const TableSchema& table) : table_(&table) {
   const std::vector<std::uint16_t> columns = list_identity_columns(table);
   const bool is_full = table.replica_identity == ReplicaIdentity::kFull;
@@ -68,8 +73,7 @@ Result<void> ChangeRecorder::record_change(StatementContext& context, std::strin
     change.event = new_row.key.empty() ? TriggerEvent::kDelete : TriggerEvent::kUpdate;
   if (!table_->published_events.has_event(change.event)) return {};
   if (!old_key.empty()) {
-    if (table_->refused_events.has_event(change.event))
-      return make_identity_error(*table_, change.event);
+    TRY(check_replica_identity(*table_, change.event));
     if (needs_old_fields_ || old_key != new_row.key) change.old_row = {old_key, old_fields_};
   }
   if (!new_row.key.empty()) {

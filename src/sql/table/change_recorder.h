@@ -6,6 +6,10 @@
 
 namespace quorate {
 
+// Fails if table publishes event, which is an update or a deletion, and a consumer could not
+// identify the old row.
+Result<void> check_replica_identity(const TableSchema& table, TriggerEvent event);
+
 // Adds the changes of one published table to StatementContext::changes.
 class ChangeRecorder {
  public:

@@ -26,6 +26,14 @@ void append_field(Field field, std::string& fields) {
   fields.append(field.payload);
 }
 
+bool have_same_encoding(Type type, const Value& left, const Value& right) {
+  std::string left_field;
+  std::string right_field;
+  append_value_field(type, left, left_field);
+  append_value_field(type, right, right_field);
+  return left_field == right_field;
+}
+
 void append_value_field(Type type, const Value& value, std::string& fields) {
   const std::size_t tag_offset = fields.size();
   fields.push_back('\0');

@@ -50,6 +50,9 @@ void append_field(Field field, std::string& fields);
 
 void append_value_field(Type type, const Value& value, std::string& fields);
 
+// Equal values can differ, as 1.0 and 1.00 do.
+[[nodiscard]] bool have_same_encoding(Type type, const Value& left, const Value& right);
+
 // Returns the field of column in a row that was written before the column was added.
 [[nodiscard]] Field get_initial_field(const ColumnSchema& column);
 

@@ -152,10 +152,27 @@ Result<std::optional<Lsn>> try_extend_feed(TransactionRunner& runner, bool is_st
   return is_appended ? std::optional(batch.end_lsn) : std::nullopt;
 }
 
+Result<void> run_batch_transaction(TransactionRunner& runner, BatchBody body) {
+  return runner.run_one_shot({}, [&](Transaction& transaction) -> Result<void> {
+    const std::unique_ptr<TransactionRunner> nested_runner = runner.create_nested_runner();
+    const std::unique_ptr<Transaction> snapshot = TRY(nested_runner->begin({}));
+    return body(transaction, *snapshot);
+  });
+}
+
 Result<Lsn> flush_feed(TransactionRunner& runner) {
-  for (bool is_strong = true;; is_strong = false, wait_after_lost_batch()) {
-    if (const std::optional<Lsn> lsn = TRY(try_extend_feed(runner, is_strong))) return *lsn;
+  std::optional<Lsn> lsn = TRY(try_extend_feed(runner, /*is_strong=*/true));
+  while (!lsn) {
+    wait_after_lost_batch();
+    TRY(run_batch_transaction(
+        runner, [&](Transaction& transaction, Transaction& snapshot) -> Result<void> {
+          const PendingBatch batch = TRY(collect_pending_batch(snapshot));
+          const bool is_complete = batch.is_empty() || TRY(try_append_batch(transaction, batch));
+          lsn = is_complete ? std::optional(batch.end_lsn) : std::nullopt;
+          return {};
+        }));
   }
+  return *lsn;
 }
 
 void wait_after_lost_batch() {

@@ -41,6 +41,12 @@ Result<bool> try_append_batch(Transaction& transaction, const PendingBatch& batc
 // appended a batch first.
 Result<std::optional<Lsn>> try_extend_feed(TransactionRunner& runner, bool is_strong = false);
 
+using BatchBody = absl::FunctionRef<Result<void>(Transaction& transaction, Transaction& snapshot)>;
+
+// Like run_one_shot, but each execution gets a new snapshot from which to collect its batch. So a
+// writer that loses to faster ones uses its turn on the header, and does not starve.
+Result<void> run_batch_transaction(TransactionRunner& runner, BatchBody body);
+
 // Returns an end of the feed that follows every commit acknowledged before the call.
 Result<Lsn> flush_feed(TransactionRunner& runner);
 

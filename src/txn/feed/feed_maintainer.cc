@@ -25,8 +25,9 @@ void FeedMaintainer::run_passes() {
   const Duration interval = services_.feed.options.maintenance_interval;
   EventLoop& loop = services_.writer.get_context().get_loop();
   Runner runner(services_);
-  while (!services_.feed.is_used) {
+  for (bool has_read_feed = false; !services_.feed.is_used;) {
     sleep_fiber(interval);
+    has_read_feed = has_read_feed || detect_stored_feed(runner);
   }
   // A failed step is repeated in the next pass. Writers that ran in step would always conflict.
   for (;; sleep_fiber(interval / 2 + Duration(loop.generate_random() % interval.count()))) {
@@ -38,6 +39,15 @@ void FeedMaintainer::run_passes() {
     std::ignore = invalidate_slots(runner);
     std::ignore = discard_unneeded_batches(runner);
   }
+}
+
+Result<void> FeedMaintainer::detect_stored_feed(Runner& runner) {
+  return runner.run_maintenance({}, [&](PageTransaction& transaction) -> Result<void> {
+    const FeedHeader header = TRY(read_feed_header(transaction));
+    if (header.begin_lsn < header.end_lsn || !TRY(list_slots(transaction)).empty())
+      services_.feed.is_used = true;
+    return {};
+  });
 }
 
 Result<void> FeedMaintainer::invalidate_slots(Runner& runner) {

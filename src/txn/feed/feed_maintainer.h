@@ -7,7 +7,7 @@ namespace quorate {
 
 // Bounds the size of the change feed, with or without consumers: orders new records, invalidates
 // the slots that are too far behind, and frees the records that no valid slot needs. Every writer
-// that has used the feed does this.
+// that has used the feed, or has found a slot or a batch at its start, does this.
 class FeedMaintainer {
  public:
   explicit FeedMaintainer(TransactionServices& services);
@@ -21,6 +21,8 @@ class FeedMaintainer {
 
  private:
   [[noreturn]] void run_passes();
+  // Sets FeedState::is_used if an earlier process has left anything to maintain.
+  Result<void> detect_stored_feed(Runner& runner);
   Result<void> invalidate_slots(Runner& runner);
   Result<void> discard_unneeded_batches(Runner& runner);
 

@@ -208,6 +208,19 @@ TEST_F(ClockStepTest, StepBetweenLaterTimesDoesNotHideAnOccurrenceBeforeTheBacku
   EXPECT_THAT(get_restore_error(5005 * kSecond), HasSubstr("is ambiguous"));
 }
 
+TEST_F(ClockStepTest, WriterThatStopsBeforeItFollowsAForwardStepIsReported) {
+  constexpr UnixTime kStepTime = 110 * kSecond;
+  archive_commits(101, 109);
+  add_clock_step(0, {kStepTime, kStepTime + 90'000});
+  add_entry(1, kStepTime + 5000);
+  open_next_epoch(1);
+  archive_commits(111, 130);
+  EXPECT_THAT(get_restore_error(kStepTime + 91'000), HasSubstr("had not yet followed"));
+  for (const UnixTime offset : {-1000, 96'000}) {
+    EXPECT_EQ(get_restore_error(kStepTime + offset), "") << offset;
+  }
+}
+
 TEST_F(ClockStepTest, TimeBeforeAllWritersFollowedAForwardStepIsReported) {
   constexpr UnixTime kStepTime = 110 * kSecond;
   add_entry(1, 100 * kSecond);

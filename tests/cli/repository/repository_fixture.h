@@ -30,6 +30,13 @@ class RepositoryFixture : public testing::Test {
                                        .records = {records.begin(), records.end()}})});
   }
 
+  void open_next_epoch(Slot slot) {
+    EntryHeader& header = state_.last_headers.at(slot);
+    header = {.position = {header.position.epoch + 1, header.position.index + 1},
+              .kind = EntryKind::kOpenMarker};
+    entries_.at(slot).push_back({.header = header});
+  }
+
   void add_clock_step(Slot slot, const ClockStep& step) {
     add_entry(slot, 0, get_indexes(state_.last_headers));
     entries_.at(slot).back().attempts = encode_clock_step(step);
@@ -67,8 +74,8 @@ class RepositoryFixture : public testing::Test {
       std::optional<UnixTime> time, std::optional<std::uint32_t> occurrence_number = {}) const {
     const auto describe = [&]() -> Result<std::string> {
       ProgressPrinter progress;
-      const RestoreSource source =
-          TRY(select_restore_source(repository_, {time, occurrence_number}, progress));
+      const RestoreSource source = TRY(select_restore_source(
+          repository_, {time, occurrence_number, accepts_unverified_history_}, progress));
       TRY(verify_page_files(repository_, source.chain, progress));
       const Snapshot point = get_indexes(source.point.last_headers);
       return fmt::format("backups {}-{}, entries {} {} {}", source.chain.front().number,
@@ -82,12 +89,14 @@ class RepositoryFixture : public testing::Test {
   [[nodiscard]] std::string get_restore_error(
       UnixTime time, std::optional<std::uint32_t> occurrence_number = {}) const {
     ProgressPrinter progress;
-    const Result<RestoreSource> source =
-        select_restore_source(repository_, {time, occurrence_number}, progress);
+    const Result<RestoreSource> source = select_restore_source(
+        repository_, {time, occurrence_number, accepts_unverified_history_}, progress);
     const Result<void> result = source ? check_restore_point(*source) : Failure(source.error());
     return result ? "" : result.error()->message;
   }
 
+  // The epochs have no ids, so each pause between two commits could hide another history.
+  bool accepts_unverified_history_ = true;
   TemporaryDirectory directory_;
   const Repository repository_{directory_.get_path()};
   ArchiveState state_{.volume = {.archive_id = 1, .cluster_id = "source", .segment_count = 1}};

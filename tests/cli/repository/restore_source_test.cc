@@ -147,6 +147,7 @@ TEST_F(RestoreSourceTest, DetectsIntactFilesUnderTheWrongName) {
 class RestartedLegacyClusterTest : public RepositoryFixture {
  protected:
   RestartedLegacyClusterTest() {
+    accepts_unverified_history_ = false;
     state_.last_headers[0].position = {.epoch = 3, .index = 5};
     write_backup(10 * kSecond, /*is_full=*/true);
     add_entry(0, 8 * kSecond);
@@ -171,6 +172,25 @@ TEST_F(RestartedLegacyClusterTest, IncrementalBackupWithoutItsLogsNeedsTheOption
   EXPECT_EQ(describe_restore({}), "backups 1-2, entries 8 0 0");
   std::filesystem::remove(repository_.get_log_file_path(0));
   EXPECT_THAT(describe_restore({}), HasSubstr("--accept-unverified-history"));
+}
+
+TEST_F(RestoreSourceTest, PauseInAFirstEpochWithoutIdNeedsTheOption) {
+  accepts_unverified_history_ = false;
+  write_backup(10 * kSecond, /*is_full=*/true);
+  add_entry(0, 15 * kSecond);
+  write_log_file(20 * kSecond);
+  EXPECT_EQ(describe_restore(14 * kSecond), "backups 1-1, entries 0 0 0");
+  EXPECT_THAT(describe_restore({}), HasSubstr("--accept-unverified-history"));
+}
+
+TEST_F(RestoreSourceTest, RestartDuringAFullBackupWithoutEpochIdsNeedsTheOption) {
+  write_backup(10 * kSecond, /*is_full=*/true, /*required=*/{{2}});
+  open_next_epoch(0);
+  add_entry(0, 8 * kSecond);
+  write_log_file(11 * kSecond);
+  EXPECT_EQ(describe_restore({}), "backups 1-1, entries 2 0 0");
+  accepts_unverified_history_ = false;
+  EXPECT_THAT(describe_restore({}), HasSubstr("while a writer restarted"));
 }
 
 TEST_F(RestoreSourceTest, RefusesFilesOfACopyThatFollowedAnotherHistory) {

@@ -9,6 +9,12 @@ namespace {
 
 using std::chrono_literals::operator""ms;
 
+ClusterConfig plan_six_storage_nodes() {
+  return plan_cluster({.writer_hosts = {"127.0.0.1"},
+                       .storage_hosts = std::vector<std::string>(kReplicaCount, "127.0.0.1")})
+      .value();
+}
+
 TEST(SourceSchedulerTest, LimitsEachReplicaAndAvoidsThoseThatFailOrHang) {
   const ClusterConfig config =
       plan_cluster({.writer_hosts = {"127.0.0.1"},
@@ -39,11 +45,29 @@ TEST(SourceSchedulerTest, LimitsEachReplicaAndAvoidsThoseThatFailOrHang) {
   }
 }
 
+TEST(SourceSchedulerTest, AvoidsAReplicaAfterATimeoutWhileAnotherWorks) {
+  const ClusterConfig config = plan_six_storage_nodes();
+  SourceScheduler scheduler(/*scan_interval=*/10ms);
+  scheduler.set_sources(create_initial_membership(get_topology(config)),
+                        get_nodes(config, NodeRole::kStorage));
+  SourceScheduler::Clock::time_point now;
+  const SourceScheduler::Scan stalled = scheduler.reserve_scan(0, now).value();
+  now += 10'000ms;
+  scheduler.finish_scan(stalled, /*has_succeeded=*/false, now);
+
+  for (const bool has_succeeded : {true, false}) {
+    bool has_used_stalled_node = false;
+    for (int scan_count = 0; scan_count < 20; ++scan_count, now += 1000ms) {
+      const SourceScheduler::Scan scan = scheduler.reserve_scan(0, now).value();
+      has_used_stalled_node |= scan.node.id == stalled.node.id;
+      scheduler.finish_scan(scan, has_succeeded, now);
+    }
+    EXPECT_NE(has_used_stalled_node, has_succeeded);
+  }
+}
+
 TEST(SourceSchedulerTest, RunsOneScanAtATimeWhileTheArchiveIsBehind) {
-  const ClusterConfig config =
-      plan_cluster({.writer_hosts = {"127.0.0.1"},
-                    .storage_hosts = std::vector<std::string>(kReplicaCount, "127.0.0.1")})
-          .value();
+  const ClusterConfig config = plan_six_storage_nodes();
   SourceScheduler scheduler(/*scan_interval=*/10ms);
   scheduler.set_sources(create_initial_membership(get_topology(config)),
                         get_nodes(config, NodeRole::kStorage));

@@ -100,6 +100,33 @@ TEST_F(RestoreScriptTest, RestoresATableThatASystemTableHides) {
   restore_schema();
 }
 
+TEST_F(RestoreScriptTest, KeepsTheClausesOfAnIndexWithAShardOption) {
+  session_.run_statements(
+      "CREATE TABLE scans (id int, note text);"
+      "CREATE INDEX ON scans (id) INCLUDE (note) WITH (shard_by_writer = on)");
+  restore_schema();
+  EXPECT_THAT(target_.select_rows("SELECT indnatts FROM pg_index"), has_responses("2"));
+}
+
+TEST_F(RestoreScriptTest, CreatesAPartitionKeyThatFollowsARelationName) {
+  session_.run_statements(
+      "CREATE TABLE hubs (id int); CREATE TABLE scans (source regclass GENERATED ALWAYS AS "
+      "('hubs'::regclass) STORED, day int) PARTITION BY RANGE (day)");
+  restore_schema();
+}
+
+TEST_F(RestoreScriptTest, ValidatesADomainInsideArraysAndRecords) {
+  session_.run_statements(
+      "CREATE DOMAIN weight AS int; CREATE DOMAIN weights AS weight[];"
+      "CREATE TYPE pallet AS (note text, items weights); CREATE TABLE loads (pallets pallet[]);"
+      R"sql(INSERT INTO loads VALUES (NULL), ('{NULL,"(a,)","(b,\"{1,NULL,7}\")"}'))sql");
+  session_.run_statements("ALTER DOMAIN weight ADD CONSTRAINT light CHECK (VALUE < 5) NOT VALID");
+  const char* const validation = "ALTER DOMAIN weight VALIDATE CONSTRAINT light";
+  EXPECT_THAT(session_.execute_query(validation), has_responses("ERROR 23514"));
+  session_.run_statements(R"sql(UPDATE loads SET pallets = '{"(b,\"{1,NULL}\")"}')sql");
+  EXPECT_THAT(session_.execute_query(validation), has_responses("ALTER DOMAIN"));
+}
+
 TEST_F(RestoreScriptTest, RestoresAnIdentitySequenceThatIsWiderThanItsColumn) {
   session_.run_statements(
       "CREATE TABLE scans (id int GENERATED ALWAYS AS IDENTITY);"

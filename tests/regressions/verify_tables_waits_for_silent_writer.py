@@ -9,7 +9,7 @@ import os
 import signal
 import subprocess
 
-from harness import BugFound, run_reproduction, start_cluster, wait_until
+from harness import BugFound, TriggerMissed, run_reproduction, start_cluster, wait_until
 
 VERIFY_TIMEOUT_SECONDS = int(os.environ.get("VERIFY_TIMEOUT_SECONDS", 60))
 ACTIVITY_QUERY = (
@@ -40,7 +40,7 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         try:
             while not signal_active_writer():
                 if verification.poll() is not None:
-                    raise RuntimeError("the command has ended before the signal")
+                    raise TriggerMissed("the command has ended before the signal")
             if not wait_until(lambda: verification.poll() is not None, VERIFY_TIMEOUT_SECONDS):
                 states = {
                     name: node["state"]
