@@ -23,4 +23,5 @@ A consumer that falls silent while the output is blocked is disconnected after u
 
 ## Test
 
-`tests/regressions/slow_consumer_is_disconnected_as_silent.py` and `paused_consumer_is_disconnected_as_silent.py`
+`tests/regressions/slow_consumer_is_disconnected_as_silent.py` and `paused_consumer_is_disconnected_as_silent.py`.
+`filtered_transaction_disconnects_consumer.py`, of another model tester, has the skipped changes.

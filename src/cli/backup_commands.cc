@@ -78,17 +78,20 @@ Result<void> restore_from_file(RestoreOptions options) {
   return restore_backup(reader, plan, dsns, progress);
 }
 
-Result<void> restore_local_cluster(const RestoreSource& source, ClusterStartOptions options,
-                                   ProgressPrinter& progress) {
+// Returns the result of restore_volume.
+Result<std::uint64_t> restore_local_cluster(const RestoreSource& source,
+                                            ClusterStartOptions options,
+                                            ProgressPrinter& progress) {
   options.segment_count = options.segment_count.value_or(source.volume.segment_count);
   TRY(check_segment_count(source, *options.segment_count));
   const ClusterConfig config = TRY(start_restore_target(options));
-  if (Result<void> result = restore_volume(source, config, progress); !result) {
+  Result<std::uint64_t> result = restore_volume(source, config, progress);
+  if (!result) {
     TRY(stop_cluster(options.data_directory));
     return result;
   }
   fmt::print("{}\n", TRY(start_cluster(options)));
-  return {};
+  return result;
 }
 
 Result<void> restore_from_repository(RestoreOptions options) {
@@ -107,15 +110,22 @@ Result<void> restore_from_repository(RestoreOptions options) {
   if (!point_check && !options.is_verify_only) {
     progress.print_line("warning: " + point_check.error()->message);
   }
+  std::uint64_t partial_page_count = 0;
   if (options.is_verify_only) {
     TRY(verify_page_files(source.repository, source.chain, progress));
   } else if (options.target.is_local()) {
     options.new_cluster.data_directory = options.target.data_directory;
-    TRY(restore_local_cluster(source, options.new_cluster, progress));
+    partial_page_count = TRY(restore_local_cluster(source, options.new_cluster, progress));
   } else {
-    TRY(restore_volume(source, TRY(options.target.load_config()), progress, part));
+    partial_page_count =
+        TRY(restore_volume(source, TRY(options.target.load_config()), progress, part));
   }
-  return point_check;
+  if (partial_page_count == 0) return point_check;
+  return make_error(ErrorCode::kDataCorrupted,
+                    "the data is restored, but {} of its pages cannot be read, because their "
+                    "archived redo does not apply. "
+                    "Run `quorate cluster verify --tables`, and REINDEX the tables that it names",
+                    partial_page_count);
 }
 
 Result<void> execute_backup(const BackupOptions& options) {

@@ -225,7 +225,9 @@ class NodeProcess {
     const MonotonicTime deadline = loop_.get_time() + kDigestCallDuration;
     while (reply.next_page && loop_.get_time() < deadline) {
       const DigestReply step = TRY(wait_for_completion<DigestReply>([&](auto completion) {
-        compute_page_digest(*database, {request.snapshot, *reply.next_page}, std::move(completion));
+        compute_page_digest(*database,
+                            {request.snapshot, *reply.next_page, request.accepts_partial_pages},
+                            std::move(completion));
       }));
       if (step.next_page == reply.next_page) sleep_fiber(kCheckpointPollInterval);
       reply.digest.add(step.digest);

@@ -55,11 +55,12 @@ Result<PinnedSnapshot> pin_snapshot_on_any_writer(const ClusterConfig& config) {
 
 // Makes one call to each replica that has not finished. Returns whether one of them advanced.
 Result<bool> advance_scans(ControlClient& nodes, const Snapshot& snapshot,
-                           std::vector<ReplicaScan>& scans) {
+                           bool accepts_partial_pages, std::vector<ReplicaScan>& scans) {
   std::vector<ControlCall> calls;
   for (const auto& [node, progress] : scans) {
     calls.push_back({.node = node});
-    if (progress.next_page) calls.back().request.digest = {snapshot, *progress.next_page};
+    if (progress.next_page)
+      calls.back().request.digest = {snapshot, *progress.next_page, accepts_partial_pages};
   }
   const std::vector<Result<NodeReport>> reports = nodes.call_nodes(calls, kCallTimeout);
   bool has_advanced = false;
@@ -119,7 +120,8 @@ Result<NamesByDigest> digest_current_replicas(const ClusterConfig& config, Place
 }  // namespace
 
 Result<NamesByDigest> digest_replicas(const ClusterConfig& config, const Placement& placement,
-                                      const Snapshot& snapshot, SegmentId segment) {
+                                      const Snapshot& snapshot, SegmentId segment,
+                                      bool accepts_partial_pages) {
   std::vector<ReplicaScan> scans;
   for (const NodeConfig& node : config.nodes) {
     if (!find_replica_index(placement.get_segment_replicas(segment), node.id)) continue;
@@ -134,7 +136,8 @@ Result<NamesByDigest> digest_replicas(const ClusterConfig& config, const Placeme
   };
   ControlClient nodes(TRY(load_control_credentials(config)));
   for (auto advance_time = client::Clock::now(); std::ranges::any_of(scans, is_unfinished);) {
-    if (TRY(advance_scans(nodes, snapshot, scans))) advance_time = client::Clock::now();
+    if (TRY(advance_scans(nodes, snapshot, accepts_partial_pages, scans)))
+      advance_time = client::Clock::now();
     if (client::Clock::now() - advance_time > kCheckpointTimeout) {
       return make_error(ErrorCode::kQueryCanceled, "{} has not stored the snapshot within {} s",
                         std::ranges::find_if(scans, is_unfinished)->node.name,

@@ -37,11 +37,11 @@ class VolumeRestore {
         credentials_(std::move(credentials)),
         progress_(progress) {}
 
-  Result<void> run() {
+  Result<std::uint64_t> run() {
     TRY(send_to_all_nodes(BeginRestore{source_.chain.back().manifest.start.backup_id, part_}));
     TRY(for_each_segment("sent", std::bind_front(&VolumeRestore::send_page_files, this)));
     TRY(send_to_all_nodes(FinishPart()));
-    if (part_.index > 0) return {};
+    if (part_.index > 0) return 0;
     TRY(wait_for_other_parts());
     TRY(send_redo());
     TRY(send_to_all_nodes(CloseLogs{source_.point.last_headers}));
@@ -59,7 +59,7 @@ class VolumeRestore {
           "source had that role, change sql_user in the cluster file; then start the nodes",
           config_.sql_user, has_collision.error()->message);
     }
-    if (!*has_collision) return {};
+    if (!*has_collision) return partial_page_count_.load();
     return make_error(
         ErrorCode::kDuplicateObject,
         "the data is restored, but has a role {}, which is the new cluster's sql_user: change "
@@ -153,14 +153,18 @@ class VolumeRestore {
   }
 
   // Each replica checks that its pages have every version (D1), and applies their redo.
-  [[nodiscard]] Result<void> compare_replicas(SegmentId segment) const {
+  Result<void> compare_replicas(SegmentId segment) {
     const Snapshot snapshot = get_indexes(source_.point.last_headers);
     Result<NamesByDigest> digests;
     for (int try_count = 0; try_count < kMaxDigestTryCount; ++try_count) {
-      digests = digest_replicas(config_, placement_, snapshot, segment);
+      digests =
+          digest_replicas(config_, placement_, snapshot, segment, /*accepts_partial_pages=*/true);
       if (digests || is_refusal(digests.error())) break;
     }
-    if (TRY(digests).size() == 1) return {};
+    if (TRY(digests).size() == 1) {
+      partial_page_count_ += digests->begin()->first.partial_page_count;
+      return {};
+    }
     return make_error(ErrorCode::kDataCorrupted, "the restored replicas of segment {} differ",
                       segment);
   }
@@ -223,6 +227,7 @@ class VolumeRestore {
   const std::vector<NodeConfig> nodes_ = get_nodes(config_, NodeRole::kStorage);
   const Placement placement_{create_initial_membership(get_topology(config_))};
   const std::uint64_t restore_id_ = generate_id();
+  std::atomic<std::uint64_t> partial_page_count_ = 0;
   // For the thread that calls run.
   ControlClient client_{credentials_};
 };
@@ -236,8 +241,8 @@ Result<void> check_segment_count(const RestoreSource& source, std::uint32_t segm
                     segment_count, source.volume.segment_count);
 }
 
-Result<void> restore_volume(const RestoreSource& source, const ClusterConfig& config,
-                            ProgressPrinter& progress, RestorePart part) {
+Result<std::uint64_t> restore_volume(const RestoreSource& source, const ClusterConfig& config,
+                                     ProgressPrinter& progress, RestorePart part) {
   // B6
   if (config.cluster_id == source.volume.cluster_id) {
     return make_error(ErrorCode::kInvalidParameterValue,

@@ -13,7 +13,7 @@ namespace {
 
 constexpr std::size_t kStepBytes = std::size_t{1} << 20U;
 
-Result<DigestReply> digest_pages(const PageScan& scan, const Snapshot& snapshot) {
+Result<DigestReply> digest_pages(const PageScan& scan, const DigestRequest& request) {
   const SegmentId segment = get_segment(scan.range.first);
   if (!scan.damaged_ranges.empty()) {
     const auto [first, last] = scan.damaged_ranges.front();
@@ -24,10 +24,13 @@ Result<DigestReply> digest_pages(const PageScan& scan, const Snapshot& snapshot)
   DigestReply reply;
   if (scan.range.last != get_last_page(segment)) reply.next_page = get_next_page(scan.range.last);
   for (const auto& [page_id, history] : scan.pages) {
-    const MaterializedPage page = TRY(materialize_page(history, snapshot));
+    MaterializedPage page = TRY(materialize_partial_page(history, request.snapshot));
+    if (!request.accepts_partial_pages) page = TRY(require_complete_page(std::move(page)));
     // A page that is newer than the snapshot has reached only some replicas.
     if (page.version == 0) continue;
-    reply.digest.add({.page_count = 1, .hash = compute_page_hash(page_id, page)});
+    reply.digest.add({.page_count = 1,
+                      .hash = compute_page_hash(page_id, page),
+                      .partial_page_count = page.is_partial ? 1U : 0U});
   }
   return reply;
 }
@@ -52,9 +55,7 @@ void compute_page_digest(PageDatabase& database, const DigestRequest& request,
   } else {
     database.scan_pages<DigestReply>(
         {request.first_page, get_last_page(segment)}, kStepBytes,
-        [snapshot = request.snapshot](const PageScan& scan) {
-          return digest_pages(scan, snapshot);
-        },
+        [request](const PageScan& scan) { return digest_pages(scan, request); },
         std::move(completion));
   }
 }

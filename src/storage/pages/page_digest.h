@@ -19,10 +19,13 @@ std::uint64_t compute_page_hash(PageId id, const MaterializedPage& page);
 struct PageDigest {
   std::uint64_t page_count = 0;
   std::uint64_t hash = 0;
+  // Of those pages, the ones whose redo does not apply.
+  std::uint64_t partial_page_count = 0;
 
   void add(const PageDigest& other) {
     page_count += other.page_count;
     hash += other.hash;
+    partial_page_count += other.partial_page_count;
   }
 
   auto operator<=>(const PageDigest&) const = default;
@@ -32,6 +35,8 @@ struct DigestRequest {
   // Closed, and not older than the snapshot of some open transaction.
   Snapshot snapshot;
   PageId first_page = PageId::kNone;
+  // Otherwise a page whose redo does not apply fails the request.
+  bool accepts_partial_pages = false;
 };
 
 struct DigestReply {
