@@ -170,6 +170,12 @@ void RowStream::suspend_execution() {
 
 Result<void> RowStream::buffer_remaining_rows() {
   if (!execution_ || is_computing_) return {};
+  TRY(read_ahead());
+  // A fetch from the buffer confirms nothing, and the caller may not confirm its own reads.
+  return context_->transaction->confirm_result(/*is_row_count=*/false);
+}
+
+Result<void> RowStream::read_ahead() {
   const Plan& plan = execution_->get_plan();
   if (!is_computed_by_fetch(plan)) return fill_buffer();
   // The caller can be a routine or a deferred trigger, whose role and settings the query must not

@@ -116,6 +116,7 @@ class RowStream {
   Result<void> start_execution(std::span<const Value> parameters);
   void check_replay_order();
   [[nodiscard]] bool has_buffered_row() const;
+  Result<void> read_ahead();
   Result<void> fill_buffer(std::uint64_t row_limit = kNoRowLimit);
   Result<void> check_for_interrupt();
   // Requires buffer_.

@@ -202,6 +202,7 @@ Result<void> TransactionController::begin_statement(StatementKind kind, bool is_
   TRY(renew_snapshot(kind));
   TRY(check_relation_moves(context_));
   state_.execution.has_writing_statement |= kind != StatementKind::kRead;
+  has_locking_statement_ |= kind >= StatementKind::kLocking;
   state_.execution.has_lock_refusal = false;
   return validate_locks();
 }
@@ -213,6 +214,11 @@ Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(PreparedS
   std::shared_ptr<CachedPlan> plan = TRY(statement.get_current_plan(context_, may_change_columns));
   const bool follows_write = state_.execution.has_writing_statement;
   const auto uses_snapshot = [&] { return has_reading_arguments || plan->plan->uses_snapshot(); };
+  // The confirmation of a repeatable statement would omit these reads.
+  if (context_.row_waiter != nullptr && is_interactive() && get_options().is_read_committed &&
+      follows_write && uses_snapshot()) {
+    TRY(portals_.buffer_running_portals());
+  }
   // A new snapshot can have another catalog, in which a view locks rows.
   for (std::optional<StatementKind> kind; kind < plan->kind;) {
     kind = plan->kind;
@@ -230,10 +236,7 @@ Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(PreparedS
   if (state_.execution.has_postponed_turn) TRY(context_.runner->renew_turn());
   if (context_.row_waiter != nullptr && is_interactive() && get_options().is_read_committed) {
     state_.execution.has_postponed_turn = false;
-    if (follows_write && uses_snapshot()) {
-      TRY(portals_.buffer_running_portals());
-      TRY(move_snapshot(/*may_share_sync_point=*/true));
-    }
+    if (follows_write && uses_snapshot()) TRY(move_snapshot(/*may_share_sync_point=*/true));
   } else if (std::exchange(state_.execution.has_postponed_turn, false) ||
              (plan->kind == StatementKind::kLocking && is_interactive() &&
               skips_locked_rows(*plan->plan))) {
@@ -294,6 +297,14 @@ Result<void> TransactionController::begin_embedded_query() {
   TRY(begin_statement(StatementKind::kRead));
   if (!is_interactive() || !get_options().is_read_committed) return {};
   return move_snapshot(/*may_share_sync_point=*/true, /*may_move=*/false);
+}
+
+Result<std::unique_ptr<Transaction>> TransactionController::open_current_snapshot(
+    bool may_share_sync_point) {
+  const std::unique_ptr<Transaction> transaction = TRY(context_.independent_runner->begin(
+      {.is_strong = !may_share_sync_point || !has_synchronized_batch_}));
+  has_synchronized_batch_ = true;
+  return transaction->copy_snapshot();
 }
 
 Result<void> TransactionController::record_plan(const Plan& plan) {
@@ -859,6 +870,7 @@ void TransactionController::end_transaction(bool is_committed) {
   context_.evaluation.random.counter = 0;
   if (state_.may_be_retry) retry_detector_.end_transaction(state_.has_lost);
   privilege_catalog_.reset();
+  has_locking_statement_ = false;
   inherited_modes_.modes.clear();
   undo_log_.clear_savepoints();
   state_ = {};

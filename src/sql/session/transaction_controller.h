@@ -36,7 +36,7 @@ class TransactionController {
   void update_statement_timestamp();
 
   // Call when a batch of requests has arrived.
-  void begin_batch() { state_.execution.has_sync_point = false; }
+  void begin_batch() { state_.execution.has_sync_point = has_synchronized_batch_ = false; }
 
   // Call before each Batch::Segment. A new transaction gets the statement timestamp as its own.
   void begin_segment();
@@ -66,6 +66,12 @@ class TransactionController {
   // Call before a query of a volatile routine that has to share the snapshot of its caller. After
   // a write or lock, its reads are confirmed and validated like those of a further statement.
   Result<void> begin_embedded_query();
+  // Returns a read-only snapshot beside that of the transaction, with every commit that has been
+  // acknowledged by now or, if may_share_sync_point is set, before the batch arrived.
+  Result<std::unique_ptr<Transaction>> open_current_snapshot(bool may_share_sync_point);
+  // Returns whether PostgreSQL might make another session wait for this transaction's row locks or
+  // table locks.
+  [[nodiscard]] bool has_locking_statement() const { return has_locking_statement_; }
 
   // Ends the reservation for a loser's retry if fingerprint, which identifies the current
   // statement, shows another transaction. begin_query calls this.
@@ -186,6 +192,8 @@ class TransactionController {
   // What AND CHAIN has passed on to the current transaction.
   ast::BeginTransaction inherited_modes_;
   bool is_overloaded_ = false;
+  bool has_locking_statement_ = false;
+  bool has_synchronized_batch_ = false;
 };
 
 }  // namespace quorate
