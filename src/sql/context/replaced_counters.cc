@@ -315,6 +315,8 @@ Result<bool> ReplacedCounters::has_unblocked_rival(Transaction& newest,
   // After a deferred setval, this transaction has changed the shared counter itself.
   if (get_markers().is_retry || execution_.deferred_sequence_ids.contains(sequence.id))
     return false;
+  // is_own_counter then refers to a counter that a rollback has discarded.
+  if (execution_.new_value_bounds.contains(sequence.id)) return false;
   const SequenceCounter old_counter =
       TRY(read_counter(*context_.transaction, parameters, ReadMode::kUntracked));
   if (!is_own_counter && TRY(read_counter(newest, parameters)) != old_counter) return true;

@@ -765,6 +765,8 @@ Result<void> TransactionController::finish_commit(Result<void> result) {
                                *state_.execution.snapshot_catalog, state_.proposal_ids);
   }
   if (!state_.proposal_ids.empty()) {
+    // The erasure has another runner, which would wait for this one's reservation.
+    context_.runner->release_turn();
     erase_proposals(context_.shared.transaction_manager, std::exchange(state_.proposal_ids, {}));
   }
   return result;
