@@ -43,8 +43,8 @@ one's filter, which an independent model tester found (`publication_renamed_to_u
 
 A writing transaction that created the first `test_decoding` slot failed by that schema change (the same tester's
 `tests/regressions/slot_creation_fails_its_own_transaction.py`). A one-shot transaction is repeated anyway to use a slot, and now starts the recording
-before the snapshot of that repetition. A duplicate name starts none. A block that spans several requests cannot be repeated, so
-`tests/known_issues/slot_creation_fails_its_transaction_block.py` is an expected failure.
+before the snapshot of that repetition. A duplicate name starts none. A block that spans several requests cannot be repeated; it
+[gets a new snapshot](slot-creation-fails-its-block.md).
 
 The tester also found two weakened tests. `OnlyPublishedTablesAndEventsAreRecorded` checks the table and the row again. The simulator's `FeedChecker` rejects
 unexpected tables again, and uses `pgoutput` in half of twice as many seeds, so that publications drive the recording.

@@ -1,7 +1,9 @@
 #include "sql/replication/replication_objects.h"
 
 #include "sql/context/auxiliary_commit.h"
+#include "sql/ddl/publications.h"
 #include "sql/replication/change_decoder.h"
+#include "sql/replication/full_recording.h"
 #include "sql/replication/slot_session.h"
 #include "sql/system/catalog_listing.h"
 #include "sql/system/set_function_builder.h"
@@ -59,6 +61,12 @@ Result<void> create_logical_slot(StatementContext& statement_context, Arguments 
     TRY(prepare_slot_creation(context, slot));
   TRY(begin_slot_function(context));
   const CreatedSlot created = TRY(create_slot(context, slot));
+  // The start of the recording is a schema change of every table, which no write at the current
+  // snapshot can pass. A transaction that has not used that snapshot gets a new one.
+  ExecutionState& execution = context.transaction_state.execution;
+  execution.has_new_lock |= needs_full_recording(slot) &&
+                            find_full_recording(*context.catalog) == nullptr &&
+                            !execution.has_read_tables && !execution.has_writing_statement;
   return append_row({arguments[0], make_value(created.consistent_lsn)});
 }
 
