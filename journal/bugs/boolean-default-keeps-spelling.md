@@ -19,7 +19,7 @@ no default in `true::boolean`. A tester showed that, report `late-sql-fixes`. Th
 
 ## Cost
 
-Existing defaults keep their spelling until they are set again. Numbers such as `.5` keep theirs, and ActiveRecord then sees no default.
+Existing defaults keep their spelling until they are set again. A default such as `.5`, which ActiveRecord did not recognize either, is now stored as `0.5`.
 
 ## Test
 

@@ -20,7 +20,7 @@ These paths read the untyped value as the base type.
 
 Reading literals in that way too was undone. An independent model tester showed that it changed the views of release 0.4.0, and broke generated
 columns, their backups and expression indexes (`generated_column_rejects_domain_array_coalesce.py`, `domain_array_coalesce_misses_its_index.py`).
-Such a literal, and an untyped operand of an operator or function, is still read as the base type: `tests/known_issues/domain_array_operand_ignores_type_modifier.py`.
+[A later fix](domain-array-operand-ignored-type-modifier.md) covers such literals and the operands of operators.
 
 ## Test
 

@@ -18,7 +18,7 @@ That fix is undone inside views. Neither the catalog nor a logical backup says w
 
 ## Cost
 
-A new view still gets the fields instead of the column: `tests/known_issues/view_flattens_composite_column.py`.
+A new view got the fields instead of the column too, until [views had a syntax version](new-view-had-old-meaning.md).
 
 ## Test
 

@@ -1,5 +1,4 @@
-"""Small differences of the protocol, portals and COPY from PostgreSQL 15 (CLI4, CLI10, RD9, RD11,
-SQL1, TXN3).
+"""Small differences of portals and COPY from PostgreSQL 15 (RD11, TXN3).
 
 Each case has a new connection, and must give the result of PostgreSQL 15. With --control, each
 omits its trigger.
@@ -7,42 +6,17 @@ omits its trigger.
 import argparse
 import asyncio
 import threading
-import time
 
 import asyncpg
 import psycopg
 from harness import BugFound, run_reproduction, start_cluster
 from psycopg.conninfo import conninfo_to_dict
 
-VOID_OID, INTEGER_OID = 2278, 23
 SCHEMA = """
     CREATE TABLE counters (id int PRIMARY KEY, total int);
     INSERT INTO counters VALUES (1, 0), (2, 0);
-    CREATE TABLE paths (path text);
-    CREATE DOMAIN weight AS int;
     CREATE FUNCTION add_one(n int) RETURNS int LANGUAGE sql AS 'SELECT n + 1';
     CREATE FUNCTION add_one_stable(n int) RETURNS int STABLE LANGUAGE sql AS 'SELECT n + 1'"""
-
-
-def query_with_types(connection, query: str, values: list, type_oids: list[int]) -> str:
-    result = connection.pgconn.exec_params(query.encode(), values, type_oids)
-    sqlstate = result.error_field(psycopg.pq.DiagnosticField.SQLSTATE)
-    return (sqlstate or result.get_value(0, 0)).decode()
-
-
-def call_with_out_parameter(connection, dsn: str, has_trigger: bool):
-    """JDBC sends this for the CallableStatement {? = call add_one(?)}."""
-    if not has_trigger:
-        return query_with_types(connection, "SELECT * FROM add_one($1)", [b"1"], [INTEGER_OID])
-    return query_with_types(
-        connection, "SELECT * FROM add_one($1, $2) AS result", [None, b"1"], [VOID_OID, INTEGER_OID]
-    )
-
-
-def pass_domain_parameter(connection, dsn: str, has_trigger: bool):
-    """JDBC declares this type for a PGobject, and its array type for createArrayOf."""
-    oid = connection.execute("SELECT 'weight'::regtype::oid").fetchall()[0][0]
-    return query_with_types(connection, "SELECT $1", [b"2"], [oid if has_trigger else INTEGER_OID])
 
 
 def write_between_fetches(connection, dsn: str, has_trigger: bool):
@@ -78,49 +52,9 @@ def copy_update_beside_rival(connection, dsn: str, has_trigger: bool):
         return len(list(copy))
 
 
-def copy_unterminated_marker(connection, dsn: str, has_trigger: bool):
-    with connection.cursor().copy("COPY paths FROM STDIN (FORMAT csv)") as copy:
-        copy.write("a\n\\." if has_trigger else 'a\n"\\."')
-    return connection.execute("SELECT count(*) FROM paths").fetchall()[0][0]
-
-
-def discard_twice(connection, dsn: str, has_trigger: bool):
-    with connection.pipeline():
-        for _ in range(2 if has_trigger else 1):
-            connection.execute("DISCARD ALL")
-    return "success"
-
-
-def idle_in_aborted_block(connection, dsn: str, has_trigger: bool):
-    """The abort undoes the SET."""
-    try:
-        connection.execute("BEGIN; SET idle_in_transaction_session_timeout = 300; SELECT 1 / 0")
-    except psycopg.errors.DivisionByZero:
-        time.sleep(0.8 if has_trigger else 0)
-    connection.execute("ROLLBACK")
-    return "success"
-
-
-def run_script_under_lock(connection, dsn: str, has_trigger: bool):
-    """No statement takes a third of the timeout, and the transaction has no rival."""
-    connection.execute("SET statement_timeout = 700")
-    connection.execute(
-        ("SELECT pg_advisory_xact_lock(1);" if has_trigger else "")
-        + "UPDATE counters SET total = 0 WHERE id = 2;"
-        + "SELECT pg_sleep(0.2);" * 5
-    )
-    return "success"
-
-
 CASES = [
-    (call_with_out_parameter, "2"),
-    (pass_domain_parameter, "2"),
     (write_between_fetches, [2, 3]),
     (copy_update_beside_rival, 1),
-    (copy_unterminated_marker, 2),
-    (discard_twice, "success"),
-    (idle_in_aborted_block, "success"),
-    (run_script_under_lock, "success"),
 ]
 
 

@@ -98,9 +98,32 @@ std::optional<BackupStep> qualify_parent_table(BackupStep step) {
   return step;
 }
 
+// A backup names the syntax version of each view whose meaning depends on it, unless its release
+// had only version 1.
+BackupStep add_syntax_version(BackupStep step) {
+  std::string& sql = step.statement;
+  bool is_quoted = false;
+  for (std::size_t offset = 0; sql.starts_with("CREATE VIEW ") && offset < sql.size(); ++offset) {
+    constexpr std::string_view kOptions = " WITH (";
+    const std::string_view rest = std::string_view(sql).substr(offset);
+    if (rest.front() == '"') is_quoted = !is_quoted;
+    if (is_quoted) continue;
+    if (rest.starts_with(kOptions)) {
+      if (!rest.substr(kOptions.size()).starts_with("syntax_version"))
+        sql.insert(offset + kOptions.size(), "syntax_version = 1, ");
+      break;
+    }
+    if (rest.starts_with(" AS ")) {
+      sql.insert(offset, " WITH (syntax_version = 1)");
+      break;
+    }
+  }
+  return step;
+}
+
 Result<void> execute_step(client::Connection& connection, const BackupStep& step) {
   if (step.statement.empty()) return copy_rows(connection, step);
-  Result<void> result = execute_statement(connection, step);
+  Result<void> result = execute_statement(connection, add_syntax_version(step));
   if (result || !get_sqlstate(result.error()->code).starts_with("42")) return result;
   const std::optional<BackupStep> qualified_step = qualify_parent_table(step);
   return qualified_step ? execute_statement(connection, *qualified_step) : result;

@@ -105,6 +105,8 @@ Result<Expression> make_distinct_test(StatementState& state, Expression left, Ex
   TRY(check_record_comparison(state, left.type, right.type));
   Expression test =
       make_expression(Construct::kIsDistinct, kBooleanType, std::move(left), std::move(right));
+  TRY(read_domain_operands(state, test.operands,
+                           std::array{equality.left_type, equality.right_type}));
   TRY(coerce_compared_value(state, test.operands[0], equality.left_type));
   TRY(coerce_compared_value(state, test.operands[1], equality.right_type));
   if (get_equality(equality.predicate) == nullptr && !is_record_type(equality.left_type)) {
@@ -226,10 +228,15 @@ Result<Expression> make_in_list(const Clause& clause, const Expression& subject,
   return combine_terms(Construct::kOr, std::move(terms));
 }
 
-Result<Expression> make_range_test(StatementState& state, const Row& subject, const Row& lower,
-                                   const Row& upper) {
-  Expression lower_test = TRY(compare_rows(state, ">=", subject, lower));
-  Expression upper_test = TRY(compare_rows(state, "<=", subject, upper));
+// The operands of one comparison of BETWEEN.
+struct Bound {
+  Row subject;
+  Row value;
+};
+
+Result<Expression> make_range_test(StatementState& state, const Bound& lower, const Bound& upper) {
+  Expression lower_test = TRY(compare_rows(state, ">=", lower.subject, lower.value));
+  Expression upper_test = TRY(compare_rows(state, "<=", upper.subject, upper.value));
   return make_expression(Construct::kAnd, kBooleanType, std::move(lower_test),
                          std::move(upper_test));
 }
@@ -328,14 +335,24 @@ Result<Expression> bind_in_list(const Clause& clause, const ast::Expression& sub
 
 Result<Expression> bind_between(const Clause& clause, std::span<const ast::Expression> operands,
                                 bool is_symmetric) {
-  const Row subject = TRY(bind_row(clause, operands[0]));
-  const Row lower = TRY(bind_row(clause, operands[1]));
-  const Row upper = TRY(bind_row(clause, operands[2]));
-  Expression test = TRY(make_range_test(clause.state, subject, lower, upper));
+  // Only two row constructors are compared field by field. Any other pair is one of values.
+  const auto is_row = [&](std::size_t index) { return operands[index].is(ast::Construct::kRow); };
+  const auto bind_operand = [&](std::size_t index, bool is_expanded) {
+    return is_expanded ? bind_row(clause, operands[index])
+                       : bind_expressions(clause, operands.subspan(index, 1));
+  };
+  const bool expands_lower = is_row(0) && is_row(1);
+  const bool expands_upper = is_row(0) && is_row(2);
+  Bound lower{.subject = TRY(bind_operand(0, expands_lower))};
+  lower.value = TRY(bind_operand(1, expands_lower));
+  Bound upper{.subject = expands_upper == expands_lower ? lower.subject
+                                                        : TRY(bind_operand(0, expands_upper))};
+  upper.value = TRY(bind_operand(2, expands_upper));
+  Expression test = TRY(make_range_test(clause.state, lower, upper));
   if (!is_symmetric) return test;
   return make_expression(Construct::kOr, kBooleanType, std::move(test),
                          // NOLINTNEXTLINE(readability-suspicious-call-argument)
-                         TRY(make_range_test(clause.state, subject, upper, lower)));
+                         TRY(make_range_test(clause.state, upper, lower)));
 }
 
 Result<Expression> make_array(Type element_type, std::vector<Expression> elements) {

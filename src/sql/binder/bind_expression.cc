@@ -76,6 +76,11 @@ class ExpressionBinder {
 
   Result<Expression> operator()(const ast::ColumnReference& reference) const {
     if (auto variable = TRY(bind_variable(clause_, reference))) return std::move(*variable);
+    // A column needs a qualifier there, so a later one called old or new does not hide the row.
+    if (state_.is_trigger_condition && reference.table.empty()) {
+      const auto row = std::ranges::find(clause_.scope.tables, reference.column, &ScopeTable::name);
+      if (row != clause_.scope.tables.end()) return bind_whole_row(clause_, *row);
+    }
     if (const ScopeTable* table = find_whole_row(clause_.scope, reference)) {
       if (!table->is_scalar) return bind_whole_row(clause_, *table);
     }
@@ -165,7 +170,13 @@ class ExpressionBinder {
   Result<Expression> operator()(const ast::FieldSelection& selection) const {
     if (selection.name.empty())
       return make_unsupported_error("(record).* outside a select list or row constructor");
-    return select_field(state_, TRY(bind_expression(clause_, operands_[0])), selection.name);
+    Expression record = TRY(bind_expression(clause_, operands_[0]));
+    const auto* reference = std::get_if<ast::ColumnReference>(&operands_[0].node);
+    const ScopeTable* const table =
+        reference == nullptr ? nullptr : find_whole_row(clause_.scope, *reference);
+    return select_field(
+        state_, std::move(record),
+        table == nullptr ? selection.name : resolve_field_alias(state_, *table, selection.name));
   }
 
   Result<Expression> operator()(ast::Construct construct) const {
@@ -269,6 +280,8 @@ class ExpressionBinder {
     std::vector<Expression> operands = TRY(bind_expressions(clause_, operands_));
     const ResolvedPredicate equality =
         TRY(resolve_predicate("=", operands[0].type.id, operands[1].type.id));
+    TRY(read_domain_operands(state_, operands,
+                             std::array{equality.left_type, equality.right_type}));
     Expression subject = std::move(operands[0]);
     bool keeps_type = find_comparison_conversion(subject.type.id, equality.left_type).has_value();
     if (keeps_type && state_.trace != nullptr && state_.trace->widens_null_if &&
@@ -338,8 +351,7 @@ class ExpressionBinder {
     }
     if (is_trigger_argument_array(state_, operands[0])) {
       for (Expression& index : std::span(operands).subspan(1)) {
-        index = TRY(make_operator(state_, "+", std::move(index),
-                                  make_constant(Value::from_integer(1), TypeId::kInt4)));
+        index = TRY(shift_trigger_subscript(state_, std::move(index), 1));
       }
     }
     Function function = TRY(resolve_function(function_name, get_type_ids(operands)));

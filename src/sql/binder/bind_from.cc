@@ -1,6 +1,7 @@
 #include "sql/binder/bind_from.h"
 
 #include <algorithm>
+#include <map>
 
 #include "sql/binder/bind_function.h"
 #include "sql/binder/bind_index.h"
@@ -115,6 +116,7 @@ class FromBinder {
     const StatementState::NestingGuard guard(state_, 1);
     TRY(guard.check_depth());
     if (!std::holds_alternative<ast::Join>(item.source)) TRY(state_.count_relation());
+    column_alias_count_ = item.alias.column_names.size();
     BoundFrom result = TRY(std::visit(
         [&](const auto& source) { return bind_source(source, item.alias.name, lateral); },
         item.source));
@@ -171,10 +173,7 @@ class FromBinder {
     }
     BoundFrom result = TRY(bind_table_function(function, alias, scope));
     if (!function.columns.empty()) TRY(define_result_columns(state_, function.columns, result));
-    // The views of release 0.4.0 and of its backups name or count the fields of every composite
-    // column, and nothing distinguishes their text from that of a later view.
-    const bool is_in_view = state_.current_view != nullptr || state_.new_view != nullptr;
-    const plan::SlotSet field_slots = is_in_view ? plan::SlotSet() : list_field_slots(result.root);
+    const plan::SlotSet field_slots = list_field_slots(result.root);
     if (has_volatile_expression(result.root) && get_outer_slots(result.root).empty()) {
       result.root = materialize_rows(std::move(result.root), result.tables[0]);
     }
@@ -199,19 +198,56 @@ class FromBinder {
   Result<BoundFrom> expand_record_columns(BoundFrom function, const plan::SlotSet& field_slots) {
     const ScopeTable& table = function.tables[0];
     const auto is_record = [&](const ScopeColumn& column) {
-      return is_record_type(column.type.id) && !field_slots.contains(column.slot);
+      return is_record_type(column.type.id) &&
+             (!field_slots.contains(column.slot) || state_.uses_first_syntax_version());
     };
     if (std::ranges::none_of(table.columns, is_record)) return function;
     BoundQuery query{.root = std::move(function.root), .first_slot = function.first_slot};
+    // By the index of its first column, each table or view whose row is expanded.
+    std::map<std::size_t, const CatalogObject*, std::greater<>> relations;
     for (const ScopeColumn& column : table.columns) {
-      if (is_record(column)) {
-        std::ranges::move(TRY(expand_fields(state_, column.make_reference())),
-                          std::back_inserter(query.columns));
-      } else {
+      if (!is_record(column)) {
         query.columns.push_back({column.name, column.make_reference()});
+        continue;
       }
+      const std::size_t traced_count =
+          state_.trace == nullptr ? 0 : state_.trace->used_fields.size();
+      const std::size_t first_index = query.columns.size();
+      std::ranges::move(TRY(expand_fields(state_, column.make_reference())),
+                        std::back_inserter(query.columns));
+      const CatalogObject* const object = state_.context.catalog->find_type_object(column.type.id);
+      // In a dump, the alias of a following column would name a new field.
+      if (object == nullptr || std::holds_alternative<TypeSchema>(*object) ||
+          (&column != &table.columns.back() && column_alias_count_ > query.columns.size())) {
+        continue;
+      }
+      relations[first_index] = object;
+      if (state_.trace != nullptr) state_.trace->used_fields.resize(traced_count);
     }
-    return make_derived_table(state_, std::move(query), table.name);
+    BoundFrom result = TRY(make_derived_table(state_, std::move(query), table.name));
+    if (table.columns.size() == 1 && !table.columns[0].type.is_domain())
+      result.tables[0].result_type = table.columns[0].type.id;
+    for (const auto& [first_index, relation] : relations) {
+      read_as_relation(*relation, first_index, result.tables[0]);
+    }
+    return result;
+  }
+
+  // Treats the columns of function from first_index on like those of a scan of relation: a view
+  // uses only the ones that it names, and does not see later ones.
+  void read_as_relation(const CatalogObject& relation, std::size_t first_index,
+                        ScopeTable& function) const {
+    const ObjectId id = get_object_id(relation);
+    const std::span<const ColumnSchema> schema = get_object_columns(relation);
+    if (schema.empty()) return;
+    const auto first = function.columns.begin() + static_cast<std::ptrdiff_t>(first_index);
+    if (state_.trace != nullptr) state_.trace->tables.push_back({id, first->slot});
+    const auto end = first + std::ssize(schema);
+    ScopeTable fields{.columns = {first, end}};
+    move_later_columns(id, schema, fields);
+    function.columns.erase(first + std::ssize(fields.columns), end);
+    if (function.result_type != TypeId::kRecord)
+      function.later_columns = std::move(fields.later_columns);
   }
 
   // Makes root a common table, so that it is evaluated once however often it is restarted.
@@ -332,6 +368,7 @@ class FromBinder {
   BoundFrom bind_virtual_table(const VirtualTable& table, const std::string& name) {
     const Slot first_slot = state_.allocate_slots(table.columns.size());
     const Slot oid_slot = state_.allocate_slots();
+    state_.plan.has_virtual_scan = true;
     ScopeTable scope_table = make_scope_table(name, table.columns, first_slot);
     scope_table.is_system_table = true;
     scope_table.system_columns.push_back({"tableoid", oid_slot, {TypeId::kOid}});
@@ -430,10 +467,7 @@ class FromBinder {
     for (std::size_t index = 0; index < columns.size(); ++index) {
       columns[index].name = view.columns[index].name;
     }
-    const std::vector<ScopeColumn> all_columns = columns;
-    hide_new_columns(view.id, view.columns, columns);
-    result->tables[0].later_columns.assign(all_columns.begin() + std::ssize(columns),
-                                           all_columns.end());
+    move_later_columns(view.id, view.columns, result->tables[0]);
     result->tables[0].row_type = view.columns;
     result->tables[0].relation_id = view.id;
     if (can_hide_rows(result->root)) {
@@ -442,10 +476,18 @@ class FromBinder {
     return result;
   }
 
+  // Like hide_new_columns, but the whole row of table keeps them.
+  void move_later_columns(ObjectId relation_id, std::span<const ColumnSchema> schema,
+                          ScopeTable& table) const {
+    const std::vector<ScopeColumn> all_columns = table.columns;
+    hide_new_columns(relation_id, schema, table.columns);
+    table.later_columns.assign(all_columns.begin() + std::ssize(table.columns), all_columns.end());
+  }
+
   // Inside a view, `*` and names keep the meaning that they had when the view was created.
   void hide_new_columns(ObjectId relation_id, std::span<const ColumnSchema> schema,
                         std::vector<ScopeColumn>& columns) const {
-    const ViewSchema* view = state_.current_view != nullptr ? state_.current_view : state_.new_view;
+    const ViewSchema* view = state_.get_view();
     for (std::size_t index = 0; view != nullptr && index < view->dependencies.size(); ++index) {
       if (view->dependencies[index] != relation_id) continue;
       columns.resize(std::ranges::count_if(schema, [&](const ColumnSchema& column) {
@@ -481,6 +523,8 @@ class FromBinder {
   StatementState& state_;
   const Scope& outer_;
   const LockRequest& lock_request_;
+  // Of the innermost item that is being bound.
+  std::size_t column_alias_count_ = 0;
 };
 
 }  // namespace
@@ -510,6 +554,7 @@ Result<BoundFrom> make_table_scan(StatementState& state, const TableSchema& stor
   scan.table = &table;
   TRY(bind_scan_indexes(state.context, scan));
   state.allocate_slots(scan.get_slot_count());
+  state.table_slots.push_back({first_slot, state.get_next_slot()});
   ScopeTable scope_table =
       make_scope_table(std::move(name), *state.context.catalog, table, first_slot);
   scope_table.schema = &table;

@@ -4,6 +4,7 @@
 
 #include "sql/binder/bind_record.h"
 #include "sql/binder/bind_routine.h"
+#include "sql/binder/bind_variable.h"
 #include "sql/binder/bind_window.h"
 #include "sql/binder/coercion.h"
 #include "sql/binder/collation.h"
@@ -118,6 +119,16 @@ Result<void> bind_system_set_function(StatementState& state, plan::SetFunctionCa
   return {};
 }
 
+// Returns whether the built-in function name returns subscripts of TG_ARGV, which start at 0.
+bool returns_trigger_subscripts(const StatementState& state, std::string_view name,
+                                std::span<const Expression> arguments) {
+  constexpr auto kNames =
+      std::to_array<std::string_view>({"array_dims", "array_lower", "array_position",
+                                       "array_positions", "array_upper", "generate_subscripts"});
+  return !arguments.empty() && is_trigger_argument_array(state, arguments[0]) &&
+         std::ranges::count(kNames, name) > 0;
+}
+
 Result<Expression> make_scalar_call(StatementState& state, const std::string& name,
                                     std::vector<Expression> arguments) {
   if (const std::optional<TypeId> type = find_time_keyword_type(name); type && arguments.empty()) {
@@ -132,11 +143,23 @@ Result<Expression> make_scalar_call(StatementState& state, const std::string& na
         {TypeId::kRegtype});
   }
   Result<Function> function = resolve_function(name, get_type_ids(arguments));
-  if (function) return make_call(state, name, std::move(*function), std::move(arguments));
+  if (function) {
+    const bool is_zero_based = returns_trigger_subscripts(state, name, arguments);
+    if (is_zero_based && function->result_type.id != TypeId::kInt4)
+      return make_unsupported_error(fmt::format("{} of TG_ARGV", name));
+    Expression call = TRY(make_call(state, name, std::move(*function), std::move(arguments)));
+    if (is_zero_based) return shift_trigger_subscript(state, std::move(call), -1);
+    return call;
+  }
 
   const auto system_functions = state.context.catalog->get_system_objects().find_functions(name);
   if (!system_functions.empty()) {
     return make_system_call(state, system_functions, std::move(arguments));
+  }
+  // These are functions of bit, to which bit varying is converted implicitly.
+  if ((name == "int4" || name == "int8") && arguments.size() == 1 &&
+      arguments[0].type.id == TypeId::kVarbit) {
+    arguments[0] = TRY(coerce_expression(state, std::move(arguments[0]), {TypeId::kBit}));
   }
   // A type name can be called to cast, as in date(booked_at).
   if (const Result<Type> type = resolve_type(name);
@@ -295,7 +318,8 @@ Type get_column_type(const plan::SetFunctionCall& call, std::size_t column_index
   const SystemFunction& function = *routine_call.get_if<plan::SystemCall>()->function;
   const std::vector<RecordField>& fields =
       function.routine ? function.routine->output_fields : function.output_fields;
-  return fields.empty() ? routine_call.type : fields[column_index].type;
+  const bool is_whole_row = fields.empty() || call.function.columns.size() < fields.size();
+  return is_whole_row ? routine_call.type : fields[column_index].type;
 }
 
 std::vector<ScopeColumn> add_set_function(const Clause& clause, plan::SetFunctionCall call,
@@ -308,7 +332,8 @@ std::vector<ScopeColumn> add_set_function(const Clause& clause, plan::SetFunctio
   return columns;
 }
 
-// Returns the current row of a set-returning call as one value.
+// Returns the current row of a built-in set-returning call as one value. Its first column is NULL
+// only once the call has ended, which another call of the select list can outlast.
 Expression make_row_value(StatementState& state, std::span<const ScopeColumn> columns) {
   if (columns.size() == 1) return columns[0].make_reference();
   std::vector<OutputColumn> fields;
@@ -316,7 +341,33 @@ Expression make_row_value(StatementState& state, std::span<const ScopeColumn> co
   for (const ScopeColumn& column : columns) {
     fields.push_back({column.name, column.make_reference()});
   }
-  return make_record_constructor(state, std::move(fields));
+  Expression row = make_record_constructor(state, std::move(fields));
+  const Type type = row.type;
+  return make_expression(
+      plan::Construct::kCase, type,
+      make_expression(plan::Construct::kIsNull, plan::kBooleanType, columns[0].make_reference()),
+      make_expression(plan::Constant{}, type), std::move(row));
+}
+
+// JDBC declares the parameter for a result as void. As in PostgreSQL, it is no argument of a
+// function, and an untyped one of a procedure.
+Result<std::vector<Expression>> bind_arguments(const Clause& clause, const ast::FunctionCall& call,
+                                               std::span<const ast::Expression> arguments) {
+  std::vector<Expression> values;
+  values.reserve(arguments.size());
+  for (const ast::Expression& argument : arguments) {
+    Expression value = TRY(bind_expression(clause, argument));
+    const auto* parameter = value.get_if<plan::ParameterReference>();
+    const bool is_named = std::cmp_less_equal(arguments.data() + arguments.size() - &argument,
+                                              call.argument_names.size());
+    if (parameter != nullptr && value.type.id == TypeId::kVoid &&
+        (call.is_procedure || !is_named)) {
+      if (!call.is_procedure) continue;
+      value.type = clause.state.plan.parameter_types[parameter->index] = {TypeId::kUnknown};
+    }
+    values.push_back(std::move(value));
+  }
+  return values;
 }
 
 // Binds a call of a name that a routine has, and a built-in function may have too.
@@ -325,7 +376,7 @@ Result<Expression> bind_routine_name(const Clause& clause, const ast::FunctionCa
   TRY(check_plain_call(call));
   Clause argument_clause = clause;
   argument_clause.allows_set_functions &= !may_call_set_routine(clause.state, call);
-  std::vector<Expression> values = TRY(bind_expressions(argument_clause, arguments));
+  std::vector<Expression> values = TRY(bind_arguments(argument_clause, call, arguments));
   std::optional<Expression> result = TRY(try_bind_routine_call(clause.state, call, values));
   if (!result) {
     TRY(check_built_in_call(clause.state, call));
@@ -334,10 +385,11 @@ Result<Expression> bind_routine_name(const Clause& clause, const ast::FunctionCa
   if (!find_called_routine(clause.state, *result)->returns_set) return std::move(*result);
   if (!clause.allows_set_functions) return make_set_function_error(clause);
   const bool is_volatile = plan::is_volatile(*result);
-  return make_row_value(
-      clause.state,
-      add_set_function(clause, make_set_routine_call(clause.state, std::move(*result)),
-                       is_volatile));
+  const Type type = result->type;
+  plan::SetFunctionCall set_call = make_set_routine_call(clause.state, std::move(*result));
+  // One column has the whole row, which is NULL once the call has ended.
+  set_call.function.columns = {{"", type.id}};
+  return add_set_function(clause, std::move(set_call), is_volatile)[0].make_reference();
 }
 
 }  // namespace
@@ -390,7 +442,7 @@ Result<plan::SetFunctionCall> bind_set_function(const Clause& clause, const ast:
                                                 std::span<const ast::Expression> arguments) {
   TRY(check_plain_call(call));
   if (!list_candidate_routines(clause.state, call).empty()) {
-    std::vector<Expression> values = TRY(bind_expressions(clause, arguments));
+    std::vector<Expression> values = TRY(bind_arguments(clause, call, arguments));
     std::optional<Expression> routine = TRY(try_bind_routine_call(clause.state, call, values));
     if (routine) return make_set_routine_call(clause.state, std::move(*routine));
     return make_unsupported_error(
@@ -398,7 +450,9 @@ Result<plan::SetFunctionCall> bind_set_function(const Clause& clause, const ast:
   }
   TRY(check_built_in_call(clause.state, call));
   plan::SetFunctionCall result{.name = call.name.name,
-                               .arguments = TRY(bind_expressions(clause, arguments))};
+                               .arguments = TRY(bind_arguments(clause, call, arguments))};
+  if (returns_trigger_subscripts(clause.state, result.name, result.arguments))
+    return make_unsupported_error(fmt::format("{} of TG_ARGV", result.name));
   if (is_set_function_name(result.name)) {
     result.function = TRY(resolve_set_function(result.name, get_type_ids(result.arguments)));
     TRY(coerce_arguments(clause.state, result.arguments, result.function.argument_types));
@@ -456,7 +510,7 @@ Result<Expression> bind_function_call(const Clause& clause, const ast::FunctionC
   if (is_built_in_set_function(clause.state, name))
     return make_row_value(clause.state, TRY(extract_set_function(clause, call, arguments)));
   Expression result =
-      TRY(make_scalar_call(clause.state, name, TRY(bind_expressions(clause, arguments))));
+      TRY(make_scalar_call(clause.state, name, TRY(bind_arguments(clause, call, arguments))));
   TRY(check_plain_call(call));
   return result;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 
 #include "sql/binder/bind_index.h"
 #include "sql/binder/bind_partitions.h"
@@ -188,12 +189,9 @@ class InsertBinder {
     const auto* values = std::get_if<ast::Values>(&insert_.source->body);
     if (values == nullptr || !insert_.source->has_only_body())
       return bind_query_source(*insert_.source);
-    const auto is_wildcard = [](const ast::Expression& value) {
-      const auto* reference = std::get_if<ast::ColumnReference>(&value.node);
-      return is_field_wildcard(value) || (reference != nullptr && reference->column.empty());
-    };
-    if (values->rows.size() > 1 || std::ranges::none_of(values->rows[0], is_wildcard))
+    if (std::ranges::none_of(std::views::join(values->rows), is_wildcard))
       return bind_values(*values);
+    if (values->rows.size() > 1) return bind_query_source(*insert_.source);
     // A select list expands NEW.* to its fields.
     ast::Select select;
     for (const ast::Expression& value : values->rows[0]) {

@@ -4,24 +4,39 @@
 #include "sql/binder/bind_from.h"
 #include "sql/binder/bind_merge.h"
 #include "sql/binder/bind_modify.h"
+#include "sql/binder/bind_record.h"
 #include "sql/binder/bind_select.h"
 #include "sql/binder/bind_with.h"
+#include "sql/binder/binder.h"
 #include "sql/binder/coercion.h"
 #include "sql/binder/collation.h"
 
 namespace quorate::binder {
 namespace {
 
+Failure make_row_length_error(std::span<const ast::Expression> row) {
+  return locate_error(row[0].position, make_error(ErrorCode::kSyntaxError,
+                                                  "VALUES lists must all be the same length"));
+}
+
 Result<BoundQuery> bind_values(StatementState& state, const Scope& outer,
                                const ast::Values& values) {
-  TRY(check_row_lengths(values));
   BoundQuery result{.first_slot = state.get_next_slot()};
   plan::ValuesScan scan;
   const Scope scope{.parent = &outer};
   for (const std::vector<ast::Expression>& row : values.rows) {
-    scan.rows.push_back(TRY(bind_expressions({state, scope, "VALUES"}, row)));
+    const Clause clause{state, scope, "VALUES"};
+    const bool expands =
+        std::ranges::any_of(row, is_wildcard) && !state.uses_first_syntax_version();
+    scan.rows.push_back(
+        TRY(expands ? bind_row_elements(clause, row) : bind_expressions(clause, row)));
+    if (scan.rows.back().size() != scan.rows[0].size()) return make_row_length_error(row);
+    if (expands && scan.rows.back().size() > kMaxResultColumnCount) {
+      return make_error(ErrorCode::kTooManyColumns, "VALUES can have at most {} columns",
+                        kMaxResultColumnCount);
+    }
   }
-  for (std::size_t index = 0; index < values.rows[0].size(); ++index) {
+  for (std::size_t index = 0; index < scan.rows[0].size(); ++index) {
     std::vector<Expression*> cells;
     cells.reserve(scan.rows.size());
     for (std::vector<Expression>& row : scan.rows) {
@@ -175,10 +190,7 @@ std::vector<plan::Column> list_slot_columns(const BoundQuery& query) {
 
 Result<void> check_row_lengths(const ast::Values& values) {
   for (const std::vector<ast::Expression>& row : values.rows) {
-    if (row.size() != values.rows[0].size()) {
-      return locate_error(row[0].position, make_error(ErrorCode::kSyntaxError,
-                                                      "VALUES lists must all be the same length"));
-    }
+    if (row.size() != values.rows[0].size()) return make_row_length_error(row);
   }
   return {};
 }

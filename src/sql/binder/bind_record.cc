@@ -78,6 +78,28 @@ std::int32_t register_shape(StatementState& state, std::vector<RecordField> fiel
   return static_cast<std::int32_t>(index);
 }
 
+void trace_field(const StatementState& state, TypeId record_type, std::size_t index) {
+  const CatalogObject* const object =
+      state.trace == nullptr ? nullptr : state.context.catalog->find_type_object(record_type);
+  if (object == nullptr || std::holds_alternative<TypeSchema>(*object)) return;
+  const ColumnSchema& column = get_object_columns(*object)[index];
+  state.trace->used_fields.push_back({get_object_id(*object), column.id, column.type});
+}
+
+// Returns the composite type of the rows of table and its fields, or else record and none.
+std::pair<TypeId, std::span<const ColumnSchema>> get_row_type(const StatementState& state,
+                                                              const ScopeTable& table) {
+  if (table.relation_id != 0)
+    return {make_user_type(UserTypeKind::kComposite, table.relation_id), table.row_type};
+  const CatalogObject* const object = state.context.catalog->find_type_object(table.result_type);
+  if (object == nullptr) return {TypeId::kRecord, table.row_type};
+  const std::span<const ColumnSchema> fields = get_object_columns(*object);
+  const bool has_aliases = !std::ranges::equal(table.columns, fields.first(table.columns.size()),
+                                               {}, &ScopeColumn::name, &ColumnSchema::name);
+  if (has_aliases && state.uses_first_syntax_version()) return {TypeId::kRecord, {}};
+  return {table.result_type, fields};
+}
+
 Result<Expression> make_field_selection(StatementState& state, Expression record, std::size_t index,
                                         Type type) {
   if (is_constructor(record)) {
@@ -147,6 +169,7 @@ Result<Expression> convert_fields(StatementState& state, Expression constructor,
   std::vector<OutputColumn> columns;
   columns.reserve(fields.size());
   for (auto& [name, type] : fields) {
+    trace_field(state, target, columns.size());
     columns.push_back(
         {std::move(name),
          TRY(coerce_expression(state, std::move(values[columns.size()]), type, cast_context))});
@@ -198,24 +221,36 @@ Result<Expression> bind_whole_row(const Clause& clause, const ScopeTable& table)
       (table.schema != nullptr || !clause.allows_subqueries_and_parameters)) {
     return make_unsupported_error("a whole row of a table in a view or constraint");
   }
+  const auto [row_type, row_fields] = get_row_type(state, table);
   std::vector<OutputColumn> fields;
   for (const std::vector<ScopeColumn>* columns : {&table.columns, &table.later_columns}) {
     for (const ScopeColumn& column : *columns) {
-      const std::string& name =
-          table.row_type.empty() ? column.name : table.row_type[fields.size()].name;
-      state.record_column_use(column.slot);
-      if (state.trace != nullptr) state.trace->json_keys.push_back(name);
+      const std::string& name = row_fields.empty() ? column.name : row_fields[fields.size()].name;
+      // As in PostgreSQL, the row of a function follows the changes of its type.
+      if (state.trace != nullptr && (row_type == TypeId::kRecord || table.relation_id != 0)) {
+        state.record_column_use(column.slot);
+        state.trace->json_keys.push_back(name);
+      }
       fields.push_back({name, TRY(state.copy_expression(column.make_reference()))});
     }
   }
-  Expression row = make_record_constructor(
-      state, std::move(fields),
-      table.relation_id == 0 ? TypeId::kRecord
-                             : make_user_type(UserTypeKind::kComposite, table.relation_id));
+  Expression row = make_record_constructor(state, std::move(fields), row_type);
   if (!table.is_nullable) return row;
   const Type type = row.type;
   return make_expression(plan::Construct::kCase, type, TRY(make_missing_row_test(table)),
                          make_expression(plan::Constant{}, type), std::move(row));
+}
+
+std::string_view resolve_field_alias(const StatementState& state, const ScopeTable& table,
+                                     std::string_view name) {
+  const std::span<const ColumnSchema> fields = get_row_type(state, table).second;
+  const std::size_t index =
+      std::ranges::find(table.columns, name, &ScopeColumn::name) - table.columns.begin();
+  if (fields.empty() || index == table.columns.size() || fields[index].name == name ||
+      state.uses_first_syntax_version()) {
+    return name;
+  }
+  return fields[index].name;
 }
 
 Result<Expression> select_field(StatementState& state, Expression record, std::string_view name) {
@@ -226,12 +261,18 @@ Result<Expression> select_field(StatementState& state, Expression record, std::s
                       R"(record has {} fields called "{}")", match_count, name);
   }
   const auto field = std::ranges::find(fields, name, &RecordField::name);
+  trace_field(state, record.type.id, field - fields.begin());
   return make_field_selection(state, std::move(record), field - fields.begin(), field->type);
 }
 
 bool is_field_wildcard(const ast::Expression& expression) {
   const auto* selection = std::get_if<ast::FieldSelection>(&expression.node);
   return selection != nullptr && selection->name.empty();
+}
+
+bool is_wildcard(const ast::Expression& expression) {
+  const auto* reference = std::get_if<ast::ColumnReference>(&expression.node);
+  return is_field_wildcard(expression) || (reference != nullptr && reference->column.empty());
 }
 
 Result<std::optional<Expression>> bind_expanded_record(const Clause& clause,
@@ -246,6 +287,7 @@ Result<std::vector<OutputColumn>> expand_fields(StatementState& state, const Exp
   std::vector<OutputColumn> columns;
   for (auto& [name, type] : TRY(resolve_fields(state, record.type))) {
     const std::size_t index = columns.size();
+    trace_field(state, record.type.id, index);
     Expression field =
         is_constructor(record)
             ? record.operands[index + 1]

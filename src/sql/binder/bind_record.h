@@ -33,10 +33,16 @@ Result<Expression> bind_row_constructor(const Clause& clause,
 
 Result<Expression> bind_whole_row(const Clause& clause, const ScopeTable& table);
 
+// Returns the field of the whole row of table that name selects, which can be a column alias.
+[[nodiscard]] std::string_view resolve_field_alias(const StatementState& state,
+                                                   const ScopeTable& table, std::string_view name);
+
 Result<Expression> select_field(StatementState& state, Expression record, std::string_view name);
 
 // Returns whether expression is `(record).*`.
 [[nodiscard]] bool is_field_wildcard(const ast::Expression& expression);
+// Returns whether expression is that, or `name.*`.
+[[nodiscard]] bool is_wildcard(const ast::Expression& expression);
 // Returns the record of `(record).*` or `variable.*`, and nullopt for any other expression.
 Result<std::optional<Expression>> bind_expanded_record(const Clause& clause,
                                                        const ast::Expression& expression);

@@ -5,6 +5,7 @@
 #include "sql/binder/bind_comparison.h"
 #include "sql/binder/bind_function.h"
 #include "sql/binder/bind_record.h"
+#include "sql/binder/bind_variable.h"
 #include "sql/binder/bind_window.h"
 #include "sql/binder/coercion.h"
 #include "sql/catalog/extensions.h"
@@ -82,8 +83,14 @@ std::size_t rank_domain_match(const Candidate& candidate, std::span<const Expres
 }
 
 // Arrays, window functions and polymorphic routines drop the domain of a value, so only a constant
-// is known to have a base type in PostgreSQL too.
-bool may_have_lost_domain(const Expression& argument) {
+// or a column of a table is known to have a base type in PostgreSQL too.
+bool may_have_lost_domain(const StatementState& state, const Expression& argument) {
+  if (const auto* column = argument.get_if<plan::SlotReference>();
+      column != nullptr && std::ranges::any_of(state.table_slots, [&](plan::SlotRange range) {
+        return range.first_slot <= column->slot && column->slot < range.end_slot;
+      })) {
+    return false;
+  }
   const auto* parameter = argument.get_if<plan::ParameterReference>();
   return !argument.type.is_domain() && argument.type.id != TypeId::kUnknown &&
          argument.get_if<plan::Constant>() == nullptr &&
@@ -91,11 +98,11 @@ bool may_have_lost_domain(const Expression& argument) {
 }
 
 // Returns whether such an argument decides between candidates that differ only in domains.
-bool depends_on_lost_domain(const Candidate& left, const Candidate& right,
-                            std::span<const Expression> arguments) {
+bool depends_on_lost_domain(const StatementState& state, const Candidate& left,
+                            const Candidate& right, std::span<const Expression> arguments) {
   for (std::size_t index = 0; index < arguments.size(); ++index) {
     if (left.declared_types[index] != right.declared_types[index] &&
-        may_have_lost_domain(arguments[index])) {
+        may_have_lost_domain(state, arguments[index])) {
       return true;
     }
   }
@@ -104,10 +111,11 @@ bool depends_on_lost_domain(const Candidate& left, const Candidate& right,
 
 // Domains, defaults and VARIADIC can give several candidates the same base types. The better
 // rank_domain_match then wins, then the earlier namespace, and then a routine that is not variadic.
-Result<Candidate> select_candidate(const Catalog& catalog, const ast::FunctionCall& call,
+Result<Candidate> select_candidate(const StatementState& state, const ast::FunctionCall& call,
                                    std::span<const RoutineSchema* const> routines,
                                    std::span<const Expression> arguments,
                                    std::span<const TypeId> types) {
+  const Catalog& catalog = *state.context.catalog;
   std::vector<Candidate> candidates;
   std::vector<Overload> overloads;
   std::vector<bool> is_ambiguous;
@@ -123,7 +131,7 @@ Result<Candidate> select_candidate(const Catalog& catalog, const ast::FunctionCa
       overloads.push_back(candidate->overload);
       is_ambiguous.push_back(false);
     } else if (candidate->declared_types != candidates[index].declared_types) {
-      if (depends_on_lost_domain(*candidate, candidates[index], arguments))
+      if (depends_on_lost_domain(state, *candidate, candidates[index], arguments))
         needs_domain[index] = true;
       const auto order = rank_domain_match(*candidate, arguments) <=>
                          rank_domain_match(candidates[index], arguments);
@@ -272,17 +280,16 @@ Result<Expression> take_argument(StatementState& state, const Candidate& candida
       TRY(coerce_assignment(state, TRY(bind_default(state, parameter)), type, "the parameter")));
 }
 
-void record_call_outputs(const Candidate& candidate, std::span<const Expression> arguments,
-                         Plan& plan) {
-  auto& outputs = plan.call_outputs.emplace();
+void record_call_outputs(StatementState& state, const Candidate& candidate,
+                         std::span<const Expression> arguments) {
+  auto& outputs = state.plan.call_outputs.emplace();
   for (std::size_t index = 0; index < candidate.routine->parameters.size(); ++index) {
     if (!candidate.routine->parameters[index].is_output()) continue;
     const std::size_t position =
         std::ranges::find(candidate.parameter_indexes, index) - candidate.parameter_indexes.begin();
-    const auto* parameter = position < arguments.size()
-                                ? arguments[position].get_if<plan::ParameterReference>()
-                                : nullptr;
-    outputs.push_back(parameter == nullptr ? std::nullopt : std::optional(parameter->index));
+    outputs.push_back(position < arguments.size()
+                          ? find_variable_parameter(state, arguments[position])
+                          : std::nullopt);
   }
 }
 
@@ -295,6 +302,13 @@ void record_call(StatementState& state, const RoutineSchema& routine, int positi
   }
   if (state.trace == nullptr) return;
   state.trace->named_objects.push_back(routine.id);
+  const auto record_row_type = [&](Type type) {
+    const CatalogObject* const object = state.context.catalog->find_type_object(type.id);
+    if (object != nullptr && !std::holds_alternative<TypeSchema>(*object))
+      state.trace->named_objects.push_back(get_object_id(*object));
+  };
+  record_row_type(routine.result_type);
+  std::ranges::for_each(routine.parameters, record_row_type, &RoutineParameter::type);
   if (state.current_view != nullptr) return;
   state.trace->namespace_names[position] = state.context.catalog->get_namespace_of(routine.id);
   state.trace->routine_positions.insert(position);
@@ -377,10 +391,10 @@ Result<std::optional<Expression>> try_bind_routine_call(StatementState& state,
   if (routines.empty() && !call.is_procedure) return std::nullopt;
   const Catalog& catalog = *state.context.catalog;
   const std::vector<TypeId> types = get_type_ids(arguments);
-  Result<Candidate> candidate = select_candidate(catalog, call, routines, arguments, types);
+  Result<Candidate> candidate = select_candidate(state, call, routines, arguments, types);
   if (!candidate)
     candidate =
-        select_candidate(catalog, call, routines, arguments, list_convertible_types(arguments));
+        select_candidate(state, call, routines, arguments, list_convertible_types(arguments));
   // A new routine must not capture a call in stored SQL, such as that of an index.
   if (const auto built_in_types = find_built_in_overload(catalog, call, types)) {
     if (!candidate || state.context.is_binding_stored_sql || state.context.is_restoring())
@@ -398,7 +412,7 @@ Result<std::optional<Expression>> try_bind_routine_call(StatementState& state,
   if (!candidate) return Failure(candidate.error());
   TRY(check_callable(*candidate->routine, call));
   record_call(state, *candidate->routine, call.name.position);
-  if (call.is_procedure) record_call_outputs(*candidate, arguments, state.plan);
+  if (call.is_procedure) record_call_outputs(state, *candidate, arguments);
   return make_routine_call(state, *candidate, arguments);
 }
 

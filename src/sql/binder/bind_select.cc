@@ -1,6 +1,7 @@
 #include "sql/binder/bind_select.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 #include <utility>
 
@@ -123,13 +124,14 @@ class SelectBinder {
     output_count_ = targets_.size();
     root_ =
         add_filter(std::move(root_), TRY(bind_conjuncts({state_, scope_, "WHERE"}, select_.where)));
-    having_ = TRY(bind_conjuncts({state_, scope_, "HAVING", &calls_, true}, select_.having));
+    if (select_.having) {
+      having_ =
+          TRY(bind_condition({state_, scope_, "HAVING", &calls_, true}, *select_.having, "HAVING"));
+    }
     for (const ast::SortItem& item : query_.order_by) {
       sort_targets_.push_back(TRY(bind_target(get_target_clause("ORDER BY"), item.expression)));
     }
-    for (const ast::Expression& key : select_.group_by) {
-      TRY(locate_error(key.position, bind_group_key(key)));
-    }
+    TRY(bind_group_keys());
     for (const ast::Expression& key : select_.distinct_on) {
       distinct_targets_.push_back(TRY(bind_target(get_target_clause("DISTINCT ON"), key)));
     }
@@ -198,8 +200,27 @@ class SelectBinder {
     return check_comparable(target.value.type.id);
   }
 
+  Result<void> bind_group_keys() {
+    std::vector<std::size_t> first_indexes;
+    for (const ast::Expression& key : select_.group_by) {
+      first_indexes.push_back(group_targets_.size());
+      TRY(locate_error(key.position, bind_group_key(key)));
+    }
+    first_indexes.push_back(group_targets_.size());
+    for (const std::vector<std::size_t>& keys : select_.grouping_sets) {
+      std::vector<std::size_t>& set = grouping_sets_.emplace_back();
+      for (const std::size_t key : keys) {
+        std::ranges::copy(std::views::iota(first_indexes[key], first_indexes[key + 1]),
+                          std::back_inserter(set));
+      }
+    }
+    return {};
+  }
+
   Result<void> bind_group_key(const ast::Expression& key) {
-    if (key.is(ast::Construct::kRow)) {
+    // With one grouping set, a row and its fields give the same groups.
+    if (key.is(ast::Construct::kRow) &&
+        (select_.grouping_sets.empty() || state_.uses_first_syntax_version())) {
       for (const ast::Expression& element : key.operands) {
         TRY(bind_group_key(element));
       }
@@ -289,10 +310,9 @@ class SelectBinder {
       single_set[0].push_back(keys.size());
       keys.push_back(&targets_[target].value);
     }
-    ExpandedGroups groups =
-        TRY(expand_grouping_sets(state_, std::move(root_), keys,
-                                 select_.grouping_sets.empty() ? single_set : select_.grouping_sets,
-                                 calls_.groupings, aggregation));
+    ExpandedGroups groups = TRY(expand_grouping_sets(
+        state_, std::move(root_), keys, grouping_sets_.empty() ? single_set : grouping_sets_,
+        calls_.groupings, aggregation));
     root_ = std::move(groups.input);
     // Of equal keys, other expressions read the first in the select list.
     std::map<std::size_t, Slot> slots_by_target;
@@ -319,7 +339,7 @@ class SelectBinder {
             set, [&](std::size_t index) { return group_targets_[index] == target; });
       };
       const auto* reference = targets_[target].value.get_if<plan::SlotReference>();
-      if (reference != nullptr && std::ranges::all_of(select_.grouping_sets, has_target)) {
+      if (reference != nullptr && std::ranges::all_of(grouping_sets_, has_target)) {
         slots.insert(reference->slot);
       }
     }
@@ -336,7 +356,9 @@ class SelectBinder {
     TRY(rewrite_grouped_expressions(rewriter));
     root_ = make_node(std::move(aggregation), std::move(root_));
     root_ = add_projection(std::move(root_), rewriter.take_restored_keys());
-    root_ = add_filter(std::move(root_), std::move(having_));
+    std::vector<Expression> conjuncts;
+    if (having_) append_conjuncts(std::move(*having_), conjuncts);
+    root_ = add_filter(std::move(root_), std::move(conjuncts));
     return {};
   }
 
@@ -344,7 +366,7 @@ class SelectBinder {
     for (OutputColumn& target : targets_) {
       TRY(rewriter.rewrite_expression(target.value));
     }
-    TRY(rewriter.rewrite_expressions(having_));
+    if (having_) TRY(rewriter.rewrite_expression(*having_));
     for (plan::SetFunctionCall& call : calls_.set_functions) {
       TRY(rewriter.rewrite_expressions(call.arguments));
     }
@@ -493,7 +515,10 @@ class SelectBinder {
 
   std::vector<OutputColumn> targets_;
   std::size_t output_count_ = 0;
-  std::vector<Expression> having_;
+  // A key can be the whole condition, so it is split at AND only after the grouping.
+  std::optional<Expression> having_;
+  // Each has indexes into group_targets_.
+  std::vector<std::vector<std::size_t>> grouping_sets_;
   // Indexes into targets_.
   std::vector<std::size_t> group_targets_;
   std::vector<std::size_t> sort_targets_;

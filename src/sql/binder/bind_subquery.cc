@@ -68,6 +68,23 @@ Expression add_subquery(const Clause& clause, BoundSubquery subquery,
   return plan::make_expression(std::move(reference), type);
 }
 
+// ORDER BY, DISTINCT and a plain GROUP BY do not change whether a query has a row, but their keys
+// could fail it. Requires that no expression of root is volatile.
+void remove_ordering(plan::Node& root, bool may_remove_grouping) {
+  const auto* aggregation = root.get_if<plan::Aggregation>();
+  const bool is_plain_grouping =
+      aggregation != nullptr && !aggregation->keys.empty() && may_remove_grouping;
+  if (!plan::is_any_of<plan::Sort, plan::Distinct>(root) && !is_plain_grouping) return;
+  root = plan::Node(std::move(root.inputs[0]));
+  // These compute the keys, or the columns of a subquery, which nothing reads any more.
+  for (const auto* project = root.get_if<plan::Project>();
+       project != nullptr && !project->is_table_function && !project->is_security_barrier;
+       project = root.get_if<plan::Project>()) {
+    root = plan::Node(std::move(root.inputs[0]));
+  }
+  remove_ordering(root, may_remove_grouping && !is_plain_grouping);
+}
+
 // Such a limit does not change whether a query has a row, but would keep EXISTS from being a join.
 void remove_positive_limit(const ast::Query& syntax, plan::Node& root) {
   const auto* count = syntax.limit ? std::get_if<ast::Literal>(&syntax.limit->node) : nullptr;
@@ -127,6 +144,11 @@ Result<Expression> bind_subquery(const Clause& clause, const ast::Subquery& synt
     // The planner can turn it into a join.
     TRY(clause.state.count_relation());
     subquery.query.outputs.clear();
+    if (const auto* select = std::get_if<ast::Select>(&syntax.query->body);
+        select != nullptr && !subquery.is_volatile) {
+      remove_ordering(subquery.query.root,
+                      !select->group_by.empty() && select->grouping_sets.empty());
+    }
     remove_positive_limit(*syntax.query, subquery.query.root);
     return add_subquery(clause, std::move(subquery), {.kind = Kind::kExists}, plan::kBooleanType);
   }

@@ -1,8 +1,10 @@
 #include "sql/binder/bind_variable.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "sql/binder/bind_record.h"
+#include "sql/binder/coercion.h"
 
 namespace quorate::binder {
 namespace {
@@ -60,6 +62,13 @@ Result<Expression> bind_field(const Clause& clause, const NamedParameter& record
       clause, {.number = record.number + static_cast<int>(field - record.field_names.begin())});
 }
 
+// The omitted upper bound of a slice is the maximum.
+Result<Value> add_saturating(const Call& call) {
+  return Value::from_integer(
+      std::min<std::int64_t>(call.arguments[0].get_integer() + call.arguments[1].get_integer(),
+                             std::numeric_limits<std::int32_t>::max()));
+}
+
 }  // namespace
 
 Result<std::optional<Expression>> bind_variable(const Clause& clause,
@@ -101,6 +110,35 @@ bool is_trigger_argument_array(const StatementState& state, const Expression& ex
   const auto* parameter = expression.get_if<plan::ParameterReference>();
   return names != nullptr && parameter != nullptr &&
          std::cmp_equal(parameter->index + 1, names->trigger_arguments_number);
+}
+
+std::optional<std::uint32_t> find_variable_parameter(const StatementState& state,
+                                                     const Expression& expression) {
+  if (const auto* parameter = expression.get_if<plan::ParameterReference>())
+    return parameter->index;
+  const NamedParameters* const names = state.context.statement->named_parameters;
+  if (names == nullptr || !expression.is(plan::Construct::kCase)) return std::nullopt;
+  const auto* null_flag = expression.operands.front().get_if<plan::ParameterReference>();
+  const auto has_null_flag = [&](const NamedParameter& entry) {
+    return entry.kind == NamedParameter::Kind::kRecord && entry.row_type != TypeId::kRecord &&
+           entry.number + entry.field_names.size() == null_flag->index + 1;
+  };
+  if (null_flag == nullptr || std::ranges::none_of(names->entries, has_null_flag))
+    return std::nullopt;
+  return null_flag->index;
+}
+
+Result<Expression> shift_trigger_subscript(StatementState& state, Expression subscript,
+                                           int offset) {
+  std::vector<Expression> arguments;
+  arguments.push_back(std::move(subscript));
+  arguments.push_back(
+      plan::make_expression(plan::Constant{Value::from_integer(offset)}, {TypeId::kInt4}));
+  return make_call(
+      state, "shift_subscript",
+      {{.argument_types = {TypeId::kInt4, TypeId::kInt4}, .result_type = {TypeId::kInt4}},
+       add_saturating},
+      std::move(arguments));
 }
 
 }  // namespace quorate::binder

@@ -14,4 +14,11 @@ Result<std::optional<Expression>> bind_variable(const Clause& clause,
 [[nodiscard]] bool is_trigger_argument_array(const StatementState& state,
                                              const Expression& expression);
 
+// Returns a parameter of the variable or field that expression is, if it is one.
+[[nodiscard]] std::optional<std::uint32_t> find_variable_parameter(const StatementState& state,
+                                                                   const Expression& expression);
+
+// Adds offset to the integer subscript. The value of TG_ARGV starts at 1, like every array.
+Result<Expression> shift_trigger_subscript(StatementState& state, Expression subscript, int offset);
+
 }  // namespace quorate::binder

@@ -39,6 +39,15 @@ struct BindingTrace {
     bool has_alias = false;
   };
 
+  // A column of a table or view that is used as a field of its row type.
+  struct Field {
+    ObjectId relation_id = 0;
+    std::uint16_t column_id = 0;
+    Type type;
+
+    bool operator==(const Field&) const = default;
+  };
+
   // An input: outside views, system tables lack these columns, each given as "table.column".
   std::span<const std::string_view> hidden_system_columns;
   // An input: outside views, NULLIF of two time types has their common type, as in release 0.1.0.
@@ -49,15 +58,19 @@ struct BindingTrace {
   std::vector<RelationName> relation_names;
   // By position, the namespaces of those relations, and of user types outside such views.
   std::map<int, std::string> namespace_names;
-  // The uses of stored tables.
+  // The uses of stored tables, and of functions in FROM that return their rows.
   std::vector<Table> tables;
+  // In binding order. Excludes the columns of such functions, which are in used_slots.
+  std::vector<Field> used_fields;
+  // The text outside views would have another meaning under another ViewSchema::syntax_version.
+  bool depends_on_syntax_version = false;
   // The column that each name, wildcard and positional alias stands for, in binding order.
   std::vector<plan::Slot> used_slots;
   // By position, the qualified names of the columns that each name and wildcard outside such views
   // stands for.
   std::map<int, std::string> column_references;
   // The relations, user types and schemas that regclass, regtype and regnamespace literals
-  // name, and the user types of casts.
+  // name, the user types of casts, and the relations whose row types the called routines have.
   std::vector<ObjectId> named_objects;
   // The positions of the names of routines, which are in named_objects too.
   std::set<int> routine_positions;

@@ -259,6 +259,34 @@ Result<Expression> coerce_to_domain(StatementState& state, Expression expression
   return expression;
 }
 
+// Returns whether a view of syntax version 1 has value, a literal that type would read differently.
+bool ignores_typmod(StatementState& state, const Expression& value, Type type) {
+  const auto* constant = value.get_if<plan::Constant>();
+  if (state.get_view() == nullptr || constant == nullptr || constant->value.is_null()) return false;
+  EvaluationContext& context = state.context.evaluation;
+  const auto read_as = [&](Type target) {
+    const std::optional<Cast> cast = find_cast(value.type, target, CastContext::kImplicit);
+    const Result<Value> result = cast ? cast->apply(constant->value, context) : Value();
+    return result && !result->is_null() ? format_value(type.id, *result, context) : "";
+  };
+  return read_as(type) != read_as({type.id}) && state.uses_first_syntax_version();
+}
+
+bool has_element_typmod(Type type) {
+  return type.is_domain() && is_array_type(type.domain) && type.typmod != kNoTypmod;
+}
+
+// Reads value with the typmod of domain, if it is untyped. The result has the base type.
+Result<void> read_as_domain(StatementState& state, Expression& value, Type domain) {
+  if (value.type.id != TypeId::kUnknown || ignores_typmod(state, value, domain)) return {};
+  // A literal remains a constant, as an index or generated column requires.
+  value = TRY(is_untyped_parameter(value)
+                  ? coerce_expression(state, std::move(value), domain)
+                  : coerce_to_base_type(state, std::move(value), domain, CastContext::kImplicit));
+  value.type = {domain.id};
+  return {};
+}
+
 // Returns the comparison that function performs, if the executor can do it without a call. Only
 // these comparisons can use an index or a hash table.
 std::optional<plan::Comparison> find_comparison(std::string_view name, const Function& function) {
@@ -351,6 +379,25 @@ Result<void> coerce_arguments(StatementState& state, std::span<Expression> argum
   return {};
 }
 
+Result<void> read_domain_operands(StatementState& state, std::span<Expression> operands,
+                                  std::span<const TypeId> types) {
+  const auto array = std::ranges::find_if(operands, has_element_typmod, &Expression::type);
+  if (array == operands.end() || types[array - operands.begin()] != array->type.id) return {};
+  const Type array_type = array->type;
+  const Type element_type = find_element_domain(state, array_type).value_or(Type());
+  const auto has_other_type = [&](const Expression& operand) {
+    return (operand.type.id == array_type.id && operand.type != array_type) ||
+           (operand.type.id == element_type.id && operand.type != element_type);
+  };
+  if (std::ranges::any_of(operands, has_other_type)) return {};
+  for (std::size_t index = 0; index < operands.size(); ++index) {
+    for (const Type type : {array_type, element_type}) {
+      if (types[index] == type.id) TRY(read_as_domain(state, operands[index], type));
+    }
+  }
+  return {};
+}
+
 Result<void> coerce_compared_value(StatementState& state, Expression& value, TypeId type) {
   if (std::optional<Function> conversion = find_comparison_conversion(value.type.id, type)) {
     value = apply_conversion(state, std::move(*conversion), std::move(value));
@@ -369,16 +416,12 @@ Result<Type> coerce_to_common_type(StatementState& state, std::span<Expression* 
     types.push_back(expression->type);
   }
   const Type common_type = TRY(select_common_type(types, construct));
-  // If all typed inputs are arrays of one domain, a parameter is read with the typmod of that
-  // domain. A literal is not, because stored definitions depend on its value.
+  // If all typed inputs are arrays of one domain, the others are read with its typmod.
   std::erase(types, Type{TypeId::kUnknown});
-  const bool has_element_typmod = !types.empty() && types.front().is_domain() &&
-                                  is_array_type(types.front().domain) &&
-                                  types.front().typmod != kNoTypmod &&
-                                  std::ranges::count(types, types.front()) == std::ssize(types);
+  const bool has_one_domain = !types.empty() && has_element_typmod(types.front()) &&
+                              std::ranges::count(types, types.front()) == std::ssize(types);
   for (Expression* expression : expressions) {
-    if (has_element_typmod && is_untyped_parameter(*expression))
-      *expression = TRY(coerce_expression(state, std::move(*expression), types.front()));
+    if (has_one_domain) TRY(read_as_domain(state, *expression, types.front()));
     *expression = TRY(coerce_expression(state, std::move(*expression), common_type));
   }
   return common_type;
@@ -402,6 +445,7 @@ Result<void> check_comparable(TypeId type) {
 
 Result<Expression> make_call(StatementState& state, std::string name, Function function,
                              std::vector<Expression> arguments) {
+  TRY(read_domain_operands(state, arguments, function.argument_types));
   TRY(coerce_arguments(state, arguments, function.argument_types));
   return make_converted_call(state, std::move(name), std::move(function), std::move(arguments));
 }
@@ -416,6 +460,7 @@ Result<Expression> make_operator(StatementState& state, std::string_view name,
   if (!comparison) {
     return make_call(state, std::string(name), std::move(function), std::move(operands));
   }
+  TRY(read_domain_operands(state, operands, function.argument_types));
   TRY(coerce_compared_value(state, operands[0], function.argument_types[0]));
   TRY(coerce_compared_value(state, operands[1], function.argument_types[1]));
   return Expression{

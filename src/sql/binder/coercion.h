@@ -36,6 +36,11 @@ Result<void> resolve_unknown_type(StatementState& state, Expression& expression)
 Result<void> coerce_arguments(StatementState& state, std::span<Expression> arguments,
                               std::span<const TypeId> types);
 
+// If an operand is an array of a domain, reads the untyped ones that types make such an array, or
+// an element, with the typmod of the domain.
+Result<void> read_domain_operands(StatementState& state, std::span<Expression> operands,
+                                  std::span<const TypeId> types);
+
 // Converts an operand of a comparison to the type that the operator takes.
 Result<void> coerce_compared_value(StatementState& state, Expression& value, TypeId type);
 

@@ -119,15 +119,16 @@ Result<Expression> make_member_conversion(StatementState& state, const ScopeColu
   return coerce_assignment(state, std::move(member), field.type, field.name);
 }
 
-Result<std::vector<RecordField>> list_base_fields(const Clause& clause,
-                                                  const ast::TableFunction& function) {
+// Returns the composite type of the first argument, or else record.
+Result<TypeId> bind_base_type(const Clause& clause, const ast::TableFunction& function) {
+  if (function.calls[0].operands.size() == 1) return TypeId::kRecord;
   const Expression base = TRY(bind_expression(clause, function.calls[0].operands[0]));
   const auto* constant = base.get_if<plan::Constant>();
   if (constant == nullptr || !constant->value.is_null())
     return make_unsupported_error("populating a record other than a typed NULL");
-  if (!is_composite_type(base.type.id)) return bind_definitions(clause.state, function.columns);
+  if (!is_composite_type(base.type.id)) return TypeId::kRecord;
   if (!function.columns.empty()) return make_needless_list_error();
-  return clause.state.context.evaluation.object_names->list_fields(base.type.id);
+  return base.type.id;
 }
 
 }  // namespace
@@ -138,6 +139,8 @@ Result<void> define_result_columns(StatementState& state,
   Expression* call = nullptr;
   if (auto* scan = function.root.get_if<plan::FunctionScan>()) {
     if (scan->calls[0].function.create_generator == nullptr) call = scan->calls[0].arguments.data();
+    if (call == nullptr && function.tables[0].columns[0].type.id == TypeId::kRecord)
+      return make_unsupported_error("a column definition list for a built-in function");
   } else if (auto* project = function.root.get_if<plan::Project>()) {
     call = &project->assignments[0].value;
   }
@@ -180,9 +183,11 @@ Result<BoundFrom> expand_json_records(const Clause& clause, const ast::TableFunc
   StatementState& state = clause.state;
   const ScopeTable& table = objects.tables[0];
   BoundQuery query{.root = std::move(objects.root), .first_slot = objects.first_slot};
-  const bool has_base_row = function.calls[0].operands.size() == 2;
-  for (const RecordField& field : TRY(has_base_row ? list_base_fields(clause, function)
-                                                   : bind_definitions(state, function.columns))) {
+  const TypeId base_type = TRY(bind_base_type(clause, function));
+  for (const RecordField& field :
+       TRY(base_type == TypeId::kRecord
+               ? bind_definitions(state, function.columns)
+               : state.context.evaluation.object_names->list_fields(base_type))) {
     query.columns.push_back(
         {field.name, TRY(make_member_conversion(state, table.columns[0], field))});
   }
@@ -190,6 +195,7 @@ Result<BoundFrom> expand_json_records(const Clause& clause, const ast::TableFunc
     query.columns.push_back({table.columns[1].name, table.columns[1].make_reference()});
   BoundFrom result = TRY(make_derived_table(state, std::move(query), table.name));
   if (auto* project = result.root.get_if<plan::Project>()) project->is_table_function = true;
+  if (!function.has_ordinality) result.tables[0].result_type = base_type;
   return result;
 }
 

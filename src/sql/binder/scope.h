@@ -44,6 +44,8 @@ struct ScopeTable {
   std::span<const ColumnSchema> row_type;
   // Set for a user's table or view, whose rows have a composite type.
   ObjectId relation_id = 0;
+  // For a function, the composite type that it returns.
+  TypeId result_type = TypeId::kRecord;
   bool is_system_table = false;
   bool requires_qualifier = false;
   // On the nullable side of an outer join.

@@ -80,6 +80,11 @@ Result<void> StatementState::count_expanded_nodes(std::size_t node_count) {
                     kMaxCopiedNodeCount);
 }
 
+bool StatementState::uses_first_syntax_version() const {
+  if (trace != nullptr && current_view == nullptr) trace->depends_on_syntax_version = true;
+  return get_view() != nullptr && get_view()->syntax_version == 1;
+}
+
 void StatementState::record_access(ObjectId id, QueryCommand command) {
   if (current_view == nullptr) plan.accesses.push_back({id, command});
 }

@@ -76,6 +76,13 @@ class StatementState {
 
   void record_access(ObjectId id, QueryCommand command);
 
+  // Returns the view that has the text being bound, or nullptr.
+  [[nodiscard]] const ViewSchema* get_view() const {
+    return current_view != nullptr ? current_view : new_view;
+  }
+  // Call only for a form whose meaning depends on the result, because the trace records the call.
+  [[nodiscard]] bool uses_first_syntax_version() const;
+
   void record_column_use(Slot slot) const {
     if (trace != nullptr) trace->used_slots.push_back(slot);
   }
@@ -99,12 +106,14 @@ class StatementState {
   absl::flat_hash_map<const ast::ColumnReference*, Slot> resolved_slots;
   // The results of aggregates that are written in a subquery but belong to an enclosing query.
   plan::SlotSet outer_call_slots;
+  // The columns of stored tables.
+  std::vector<plan::SlotRange> table_slots;
   // The innermost view whose definition is being bound.
   const ViewSchema* current_view = nullptr;
   bool is_trigger_condition = false;
   // Null unless DDL asks for it.
   BindingTrace* trace = nullptr;
-  // The view that the statement defines. Only its column limits are used.
+  // The view that the statement defines. Only its column limits and syntax version are used.
   const ViewSchema* new_view = nullptr;
 
  private:

@@ -150,6 +150,13 @@ std::string upgrade_view_sql(StatementContext& context, const ViewSchema& view) 
   return cast_columns(cast_calls(sql, trace.widened_calls), *columns, view);
 }
 
+bool depends_on_syntax_version(StatementContext& context, const ViewSchema& view) {
+  const StoredSqlScope scope(context);
+  BindingTrace trace;
+  return bind_columns(context, upgrade_view_sql(context, view), view, trace) &&
+         trace.depends_on_syntax_version;
+}
+
 bool may_read_system_table(const ViewSchema& view) {
   const std::string sql = absl::AsciiStrToLower(view.sql);
   return absl::StrContains(sql, "pg_") || absl::StrContains(sql, "information_schema");

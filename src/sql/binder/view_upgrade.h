@@ -11,6 +11,9 @@ namespace quorate {
 // Returns the SQL of view, rewritten if that is necessary for it to have the view's columns.
 [[nodiscard]] std::string upgrade_view_sql(StatementContext& context, const ViewSchema& view);
 
+// Returns whether the SQL of view needs its ViewSchema::syntax_version to keep its meaning.
+[[nodiscard]] bool depends_on_syntax_version(StatementContext& context, const ViewSchema& view);
+
 [[nodiscard]] bool may_read_system_table(const ViewSchema& view);
 
 }  // namespace quorate

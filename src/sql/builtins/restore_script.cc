@@ -481,6 +481,8 @@ class ScriptBuilder {
       names.push_back(quote_identifier(column.name));
     }
     std::set<std::string> options;
+    if (depends_on_syntax_version(context_, view))
+      options.insert(fmt::format("syntax_version = {}", view.syntax_version));
     for (std::size_t index = 0; index < view.dependencies.size(); ++index) {
       const ObjectId id = view.dependencies[index];
       const std::span<const ColumnSchema> columns = get_stored_columns(catalog_, id);

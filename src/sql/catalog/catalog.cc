@@ -261,12 +261,26 @@ bool Catalog::shares_dependencies(const Catalog& other,
   const auto shares_options = [&](ObjectId id) {
     return std::ranges::equal(list_options({id}), other.list_options({id}));
   };
-  return roles_by_name_.is_same_version(other.roles_by_name_) &&
-         routines_by_name_.is_same_version(other.routines_by_name_) &&
-         types_by_name_.is_same_version(other.types_by_name_) && shares_options(0) &&
+  const auto shares_name = [&](ScopedName name) {
+    return types_by_name_.get_value_or_default(name) ==
+               other.types_by_name_.get_value_or_default(name) &&
+           std::ranges::equal(get_list(routines_by_name_, name),
+                              get_list(other.routines_by_name_, name));
+  };
+  return (!dependencies.includes_roles || roles_by_name_.is_same_version(other.roles_by_name_)) &&
+         std::ranges::all_of(dependencies.names, shares_name) && shares_options(0) &&
          std::ranges::all_of(dependencies.object_ids, [&](ObjectId id) {
            return find_any_object(id) == other.find_any_object(id) && shares_options(id);
          });
+}
+
+void Catalog::record_name(ScopedName name) const {
+  if (dependencies_ != nullptr) dependencies_->names.emplace(name.first, name.second);
+}
+
+const TypeSchema* Catalog::find_named_type(ScopedName name) const {
+  record_name(name);
+  return types_by_name_.get_value_or_default(name);
 }
 
 const CatalogObject* Catalog::find_any_object(ObjectId id) const {
@@ -377,6 +391,7 @@ std::vector<const RoutineSchema*> Catalog::list_routines(
   std::vector<const RoutineSchema*> routines;
   for (const ObjectId namespace_id : list_searched_namespaces(namespace_name, search_path)) {
     if (namespace_id == kTemporaryNamespaceId && namespace_name.empty()) continue;
+    record_name({namespace_id, name});
     for (const RoutineSchema* routine :
          get_list(routines_by_name_, ScopedName{namespace_id, name})) {
       if (std::ranges::count(routines, routine->list_input_types(),
@@ -389,27 +404,29 @@ std::vector<const RoutineSchema*> Catalog::list_routines(
 }
 
 const RoleSchema* Catalog::find_role(std::string_view name) const {
+  if (dependencies_ != nullptr) dependencies_->includes_roles = true;
   return roles_by_name_.get_value_or_default(name);
 }
 
 const TypeSchema* Catalog::find_type_schema(std::string_view namespace_name, std::string_view name,
                                             std::span<const ObjectId> search_path) const {
   for (const ObjectId namespace_id : list_searched_namespaces(namespace_name, search_path)) {
-    if (const auto* schema = types_by_name_.find_value({namespace_id, name})) return *schema;
+    if (const TypeSchema* schema = find_named_type({namespace_id, name})) return schema;
   }
   return nullptr;
 }
 
 const TypeSchema* Catalog::find_type_schema(TypeId type) const {
-  return types_by_id_.get_value_or_default(type);
+  const TypeSchema* const schema = types_by_id_.get_value_or_default(type);
+  if (schema != nullptr && dependencies_ != nullptr) dependencies_->object_ids.insert(schema->id);
+  return schema;
 }
 
 std::optional<TypeId> Catalog::find_user_type(std::string_view namespace_name,
                                               std::string_view name,
                                               std::span<const ObjectId> search_path) const {
   for (const ObjectId namespace_id : list_searched_namespaces(namespace_name, search_path)) {
-    if (const auto* schema = types_by_name_.find_value({namespace_id, name}))
-      return (*schema)->type;
+    if (const TypeSchema* schema = find_named_type({namespace_id, name})) return schema->type;
     if (const std::optional<Relation> relation =
             find_relation(get_namespace_name(namespace_id), name)) {
       const TypeId type = make_user_type(UserTypeKind::kComposite, get_relation_id(*relation));

@@ -239,6 +239,9 @@ class Catalog {
     if (dependencies_ != nullptr) dependencies_->includes_all_objects = true;
   }
 
+  void record_name(ScopedName name) const;
+  [[nodiscard]] const TypeSchema* find_named_type(ScopedName name) const;
+
   const SystemObjects* system_objects_;
   CatalogDependencies* dependencies_ = nullptr;
   std::uint64_t change_count_ = 0;

@@ -303,7 +303,12 @@ struct ViewSchema {
   // created. sql is bound without the newer columns.
   std::vector<std::uint16_t> column_id_limits;
   std::string comment;
+  // The rules by which sql is bound. Releases up to 0.4.0 had version 1, in which a few forms mean
+  // something else than in PostgreSQL: see StatementState::uses_first_syntax_version.
+  std::uint8_t syntax_version = 1;
 };
+
+inline constexpr std::uint8_t kCurrentSyntaxVersion = 2;
 
 // An enumerated type, a composite type or a domain.
 struct TypeSchema {

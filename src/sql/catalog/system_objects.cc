@@ -1,9 +1,15 @@
 #include "sql/catalog/system_objects.h"
 
+#include "base/check.h"
+
 namespace quorate {
 
 void SystemObjects::add_table(VirtualTable table) {
   auto key = std::pair(table.namespace_name, table.name);
+  for (const auto& [name, other] : tables_) {
+    CHECK(other.id != table.id || name == key, "system tables {} and {} have the same OID {}",
+          other.name, table.name, table.id);
+  }
   tables_.insert_or_assign(std::move(key), std::move(table));
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
 #include <array>
 
 #include "base/check.h"
@@ -20,6 +21,20 @@ Result<void> TriggerQueue::add_call(const TriggerCall& call) {
   if (ranges.empty() || ranges.back().second != index) ranges.emplace_back(index, index);
   ++ranges.back().second;
   position_.table_ids.insert(call.table->id);
+  return {};
+}
+
+Result<void> TriggerQueue::insert_call(const TriggerCall& call, std::size_t next_index) {
+  auto& ranges = position_.ranges;
+  const auto range = std::ranges::find_if(ranges, [&](const auto& candidate) {
+    return candidate.first <= next_index && next_index < candidate.second;
+  });
+  if (range == ranges.end()) return add_call(call);
+  std::vector later_ranges(range, ranges.end());
+  later_ranges.front().first = range->second = next_index;
+  ranges.erase(std::next(range), ranges.end());
+  TRY(add_call(call));
+  ranges.insert(ranges.end(), later_ranges.begin(), later_ranges.end());
   return {};
 }
 

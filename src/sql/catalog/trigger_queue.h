@@ -40,7 +40,8 @@ class TriggerQueue {
     TriggerEvent event = TriggerEvent::kInsert;
     // The columns in SET.
     std::vector<bool> columns;
-    bool is_queued = false;
+    // The get_call_count at the latest end of a part of the statement that makes the change.
+    std::optional<std::size_t> end_index{};
   };
 
   // A state to which the queue can return.
@@ -54,6 +55,10 @@ class TriggerQueue {
   explicit TriggerQueue(const MemoryLimits& limits) : limits_(limits) {}
 
   Result<void> add_call(const TriggerCall& call);
+  // Adds call ahead of the call next_index, which is a result of get_call_count.
+  Result<void> insert_call(const TriggerCall& call, std::size_t next_index);
+  // Counts the calls that were ever added.
+  [[nodiscard]] std::size_t get_call_count() const { return rows_.get_row_count(); }
   // Adds the rows of change, whose trigger is ignored, to the transition_rows of later calls.
   Result<void> add_transition_row(const TriggerCall& change);
   // Removes the calls, and visits each in order. visit can add further ones, which stay queued.
@@ -65,6 +70,7 @@ class TriggerQueue {
   [[nodiscard]] const Position& get_position() const { return position_; }
   void roll_back_to(const Position& position) { position_ = position; }
 
+  // In the order of their ends.
   std::vector<Change> changes;
 
  private:

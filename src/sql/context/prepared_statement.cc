@@ -1,8 +1,11 @@
 #include "sql/context/prepared_statement.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "sql/context/changed_result_type.h"
+#include "sql/parser/preprocessor.h"
 #include "sql/planner/planner.h"
 #include "txn/conflict_error.h"
 
@@ -89,7 +92,8 @@ Result<std::shared_ptr<PreparedStatement>> PreparedStatementSet::get_statement(
 }
 
 Result<void> PreparedStatementSet::add_statement(std::string_view name,
-                                                 std::shared_ptr<PreparedStatement> statement) {
+                                                 std::shared_ptr<PreparedStatement> statement,
+                                                 std::string_view text) {
   if (name.empty()) {
     unnamed_ = std::move(statement);
     return {};
@@ -99,10 +103,41 @@ Result<void> PreparedStatementSet::add_statement(std::string_view name,
     return make_error(ErrorCode::kDuplicatePreparedStatement,
                       R"(prepared statement "{}" already exists)", name);
   }
+  TRY(reserve_memory(*statement, text));
   record_change(name, statement.get());
   get_unshared_map().emplace(name, std::move(statement));
   share_equal_map();
   return {};
+}
+
+Result<void> PreparedStatementSet::reserve_memory(PreparedStatement& statement,
+                                                  std::string_view text) {
+  constexpr std::size_t kMaxBytes = std::size_t{1} << 30U;
+  constexpr std::size_t kBytesPerStatement = 2048;
+  constexpr std::size_t kBytesPerToken = 256;
+  if (statement.estimated_bytes == 0) {
+    // The syntax tree and the plan each have a copy of a literal. Any one statement fits.
+    statement.estimated_bytes = std::min(
+        kBytesPerStatement + (TRY(count_tokens(text)) * kBytesPerToken) + (2 * text.size()),
+        kMaxBytes / 4);
+  }
+  const std::shared_ptr<const std::string>& source = statement.get_parsed().get_source();
+  reserved_bytes_ +=
+      statement.estimated_bytes + (last_source_.lock() == source ? 0 : source->size());
+  last_source_ = source;
+  if (reserved_bytes_ <= kMaxBytes) return {};
+  absl::flat_hash_set<const std::string*> sources = {source.get()};
+  reserved_bytes_ = statement.estimated_bytes + source->size();
+  for (const auto& [name, other] : *named_) {
+    const std::string* const other_source = other->get_parsed().get_source().get();
+    reserved_bytes_ +=
+        other->estimated_bytes + (sources.insert(other_source).second ? other_source->size() : 0);
+  }
+  if (reserved_bytes_ <= kMaxBytes || named_->empty()) return {};
+  return make_error(ErrorCode::kOutOfMemory,
+                    "the prepared statements of the session would take more than {} MiB; "
+                    "deallocate some",
+                    kMaxBytes >> 20U);
 }
 
 void PreparedStatementSet::remove_statement(std::string_view name) {

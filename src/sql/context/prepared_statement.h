@@ -34,6 +34,9 @@ class PreparedStatement {
   Result<std::shared_ptr<CachedPlan>> get_current_plan(SessionContext& context,
                                                        bool may_change_columns = false);
 
+  // For PreparedStatementSet: the estimated size without the source, or 0 before it has a name.
+  std::size_t estimated_bytes = 0;
+
  private:
   std::shared_ptr<ParsedStatement> parsed_;
   // Any session can replace it.
@@ -54,8 +57,10 @@ class PreparedStatementSet {
   [[nodiscard]] Result<std::shared_ptr<PreparedStatement>> get_statement(
       std::string_view name) const;
 
-  // Replaces the unnamed statement, and fails with kDuplicatePreparedStatement for another.
-  Result<void> add_statement(std::string_view name, std::shared_ptr<PreparedStatement> statement);
+  // Replaces the unnamed statement, and fails with kDuplicatePreparedStatement for another. text is
+  // its definition. Fails with kOutOfMemory if the named statements would be too large.
+  Result<void> add_statement(std::string_view name, std::shared_ptr<PreparedStatement> statement,
+                             std::string_view text);
 
   void remove_statement(std::string_view name);
   void remove_named_statements();
@@ -83,6 +88,7 @@ class PreparedStatementSet {
 
   // definition is null for a removal.
   void record_change(std::string_view name, const PreparedStatement* definition);
+  Result<void> reserve_memory(PreparedStatement& statement, std::string_view text);
   Map& get_unshared_map();
   void share_equal_map();
 
@@ -90,6 +96,10 @@ class PreparedStatementSet {
   std::shared_ptr<PreparedStatement> unnamed_;
   std::shared_ptr<Map> named_ = std::make_shared<Map>();
   std::set<std::string> unacknowledged_names_;
+  // An upper bound for the size of named_, which is recomputed when it exceeds the limit.
+  std::size_t reserved_bytes_ = 0;
+  // The source that reserved_bytes_ has last counted. The statements of a script share one.
+  std::weak_ptr<const std::string> last_source_;
 
   bool has_undo_log_ = false;
   std::shared_ptr<PreparedStatement> initial_unnamed_;

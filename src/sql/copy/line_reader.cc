@@ -39,7 +39,8 @@ Result<std::optional<std::string_view>> LineReader::read_line() {
   const std::size_t ending_size = TRY(read_line_ending(size));
   const std::string_view line = window_.get_bytes().substr(0, size);
   window_.consume(size + ending_size);
-  if (line != kEndMarker) return line;
+  // As in PostgreSQL, the marker of CSV needs a line ending, because it is a valid value too.
+  if (line != kEndMarker || (is_csv_ && ending_size == 0)) return line;
   TRY(skip_input_after_end_marker());
   return std::nullopt;
 }

@@ -206,7 +206,9 @@ class TableAlteration {
     }
     for (TriggerSchema& trigger : table_.triggers) {
       std::string& sql = trigger.condition_sql;
-      if (!sql.empty()) sql = TRY(rename_column_references(sql, action.old_name, action.new_name));
+      if (sql.empty()) continue;
+      sql = TRY(rename_column_references(sql, action.old_name, action.new_name,
+                                         /*needs_qualifier=*/true));
     }
     TRY(rename_filtered_column(editor_, table_.id, action.old_name, action.new_name));
     return put_renamed_object(editor_, table_.id, table_);

@@ -210,6 +210,8 @@ Result<void> CatalogEditor::put_object(CatalogObject object) {
   if (auto* table = std::get_if<TableSchema>(&object)) TRY(update_published_table(*this, *table));
   const ObjectId id = get_object_id(object);
   const auto* old_table = get_catalog().find_object<TableSchema>(id);
+  if (old_table != nullptr || get_catalog().find_object<ViewSchema>(id) != nullptr)
+    replaced_relation_ids_.insert(id);
   TRY(write_object(id, std::make_shared<const CatalogObject>(std::move(object))));
   // A table is created without secondary indexes.
   return old_table == nullptr ? Result<void>() : record_time_zones(*old_table, get_table(id));

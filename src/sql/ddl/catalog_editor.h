@@ -97,6 +97,11 @@ class CatalogEditor {
   // Returns whether a type, table or view was renamed or erased.
   [[nodiscard]] bool has_changed_type_name() const { return has_changed_type_name_; }
 
+  // Returns the tables and views that put_object has replaced.
+  [[nodiscard]] const std::set<ObjectId>& get_replaced_relation_ids() const {
+    return replaced_relation_ids_;
+  }
+
   DdlResult& get_result() { return result_; }
   DdlResult take_result();
 
@@ -121,6 +126,7 @@ class CatalogEditor {
   bool has_header_ = true;
   std::optional<Error> restriction_;
   std::set<ObjectId> written_ids_;
+  std::set<ObjectId> replaced_relation_ids_;
 };
 
 // Returns an empty tree for the table table_id.

@@ -15,6 +15,7 @@
 #include "sql/ddl/reindex.h"
 #include "sql/ddl/role_commands.h"
 #include "sql/ddl/routines.h"
+#include "sql/ddl/row_type_uses.h"
 #include "sql/ddl/scan_plan.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/tables.h"
@@ -38,6 +39,8 @@ Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, const DdlParam
                    : TRY(CatalogEditor::create(context, std::move(catalog)));
   CatalogEditor& editor = *owner;
   if (!permission) editor.restrict_to_own_objects(permission.error());
+  if (const auto* alteration = std::get_if<ast::AlterTable>(&statement.body))
+    TRY(add_row_type_dependencies(editor, *alteration));
   TRY(std::visit(
       Overloaded{
           [&](const ast::CreateTable& body) { return create_table(editor, body); },
@@ -83,6 +86,9 @@ Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, const DdlParam
       },
       statement.body));
   TRY(check_temporary_definitions(editor));
+  for (const ObjectId id : editor.get_replaced_relation_ids()) {
+    TRY(check_row_type_uses(editor, old_catalog, id));
+  }
   if (is_temporary) return editor.take_result();
   TRY(update_all_partitions(editor, old_catalog));
   if (editor.has_changed_type_name()) TRY(rebuild_type_name_indexes(editor));

@@ -123,9 +123,7 @@ bool has_ambiguous_name(const Catalog& catalog, ObjectId id) {
 
 }  // namespace
 
-Result<bool> is_exact_dependency(StatementContext& context, const Dependency& dependency) {
-  if (dependency.sql.empty() || !has_ambiguous_name(*context.catalog, dependency.referenced_id))
-    return true;
+Result<BindingTrace> trace_dependency(StatementContext& context, const Dependency& dependency) {
   const StoredSqlScope stored_sql(context);
   const ast::Expression root = TRY(parse_stored_expression(dependency.sql));
   const auto* type = std::get_if<TypeSchema>(dependency.owner);
@@ -136,6 +134,13 @@ Result<bool> is_exact_dependency(StatementContext& context, const Dependency& de
   TRY(dependency.part == kTrigger
           ? bind_trigger_condition(root, context, table, &trace)
           : bind_row_expression(root, context, &table, {}, "a stored expression", &trace));
+  return trace;
+}
+
+Result<bool> is_exact_dependency(StatementContext& context, const Dependency& dependency) {
+  if (dependency.sql.empty() || !has_ambiguous_name(*context.catalog, dependency.referenced_id))
+    return true;
+  const BindingTrace trace = TRY(trace_dependency(context, dependency));
   return std::ranges::count(trace.named_objects, dependency.referenced_id) > 0;
 }
 

@@ -3,6 +3,7 @@
 #include <string_view>
 #include <vector>
 
+#include "sql/binder/binding_trace.h"
 #include "sql/catalog/statement_context.h"
 
 // What the parts of tables, types and routines depend on: the types of their columns, and the
@@ -35,6 +36,9 @@ struct Dependency {
   // candidate: see is_exact_dependency.
   std::string_view sql{};
 };
+
+// Binds the expression of dependency, which must have one.
+Result<BindingTrace> trace_dependency(StatementContext& context, const Dependency& dependency);
 
 // Returns false if the expression of dependency calls another function of the same name instead.
 Result<bool> is_exact_dependency(StatementContext& context, const Dependency& dependency);

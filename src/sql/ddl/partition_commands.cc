@@ -6,12 +6,16 @@
 
 #include "sql/catalog/column_collation.h"
 #include "sql/catalog/object_names.h"
+#include "sql/catalog/partition_bounds.h"
 #include "sql/catalog/partitions.h"
+#include "sql/ddl/constraints.h"
 #include "sql/ddl/like_clause.h"
 #include "sql/ddl/partition_inheritance.h"
 #include "sql/ddl/partition_keys.h"
+#include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_scan.h"
 #include "sql/ddl/tables.h"
+#include "sql/parser/parser.h"
 #include "sql/table/partition_constraint.h"
 
 namespace quorate {
@@ -235,10 +239,18 @@ Result<void> detach_partition(CatalogEditor& editor, const ast::DetachPartition&
                       R"(relation "{}" is not a partition of relation "{}")", partition.name,
                       old_table->name);
   }
+  const std::string condition = TRY(format_partition_condition(
+      editor.get_catalog(), partition, make_portable_formats(editor.get_context().evaluation)));
   TableSchema table = *old_table;
   remove_partition(table, partition.id);
   TRY(editor.put_object(std::move(table)));
-  return end_inheritance(editor, partition.id);
+  TRY(end_inheritance(editor, partition.id));
+  if (!statement.is_concurrent || condition.empty()) return {};
+  // As in PostgreSQL 15, the bounds remain as a constraint, which the rows are known to satisfy.
+  const ast::CheckDefinition check{.condition = TRY(parse_expression(condition))};
+  const std::string sql = TRY(format_check(editor.get_context(), partition, check.condition));
+  if (std::ranges::count(partition.checks, sql, &CheckConstraint::sql) > 0) return {};
+  return add_constraint(editor, partition.id, check, ExistingRows::kNone);
 }
 
 }  // namespace quorate

@@ -265,6 +265,14 @@ Result<void> end_inheritance(CatalogEditor& editor, ObjectId table_id) {
 }
 
 bool can_inherit_index(const IndexSchema& index, const IndexSchema& inherited) {
+  // The name of an expression does not follow a renamed column.
+  const auto encode_keys = [](const IndexSchema& source) {
+    std::vector<IndexColumn> columns = source.columns;
+    for (IndexColumn& column : columns) {
+      if (column.expression) column.expression->result.name.clear();
+    }
+    return encode(columns);
+  };
   // A scan of the partitioned table relies on the order of its primary key in every partition.
   const bool has_kind = inherited.is_clustered()
                             ? index.kind == inherited.kind
@@ -274,7 +282,7 @@ bool can_inherit_index(const IndexSchema& index, const IndexSchema& inherited) {
   return has_kind && index.predicate_sql == inherited.predicate_sql &&
          index.are_nulls_equal == inherited.are_nulls_equal &&
          index.included_columns == inherited.included_columns &&
-         encode(index.columns) == encode(inherited.columns);
+         encode_keys(index) == encode_keys(inherited);
 }
 
 Result<void> check_not_inherited(const TableSchema& table, ObjectId part_id,

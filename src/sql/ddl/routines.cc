@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "sql/binder/bind_routine.h"
 #include "sql/binder/binder.h"
 #include "sql/catalog/object_names.h"
 #include "sql/ddl/dependencies.h"
@@ -45,8 +46,8 @@ Result<Type> resolve_parameter_type(const StatementContext& context,
 
 // pg_dump casts a NULL default to the type of its parameter, and stored SQL cannot name a
 // polymorphic type or the row type of a table.
-const ast::Expression& remove_null_cast(const StatementContext& context,
-                                        const ast::Expression& expression, Type type) {
+ast::Expression remove_null_cast(const StatementContext& context, const ast::Expression& expression,
+                                 Type type) {
   const auto* cast = std::get_if<ast::Cast>(&expression.node);
   if (cast == nullptr ||
       (!is_polymorphic_type(type.id) && check_not_row_type(*context.catalog, type.id))) {
@@ -302,6 +303,9 @@ Result<void> create_routine(CatalogEditor& editor, const ast::CreateRoutine& sta
   TRY(check_no_captured_call(editor.get_context(), namespace_id, routine, old));
   routine.id = old != nullptr ? old->id : TRY(editor.allocate_member_id(namespace_id));
   editor.get_result().routine_id = routine.id;
+  if (old != nullptr &&
+      binder::get_result_column_name(*old) != binder::get_result_column_name(routine))
+    return put_renamed_object(editor, old->id, std::move(routine));
   return editor.put_object(std::move(routine));
 }
 

@@ -454,7 +454,12 @@ Result<std::string> format_default(StatementContext& context, Type type,
     return make_error(ErrorCode::kFeatureNotSupported,
                       "cannot use column reference in DEFAULT expression");
   }
-  const auto* literal = std::get_if<ast::Literal>(&expression.node);
+  auto* literal = std::get_if<ast::Literal>(&expression.node);
+  // ActiveRecord recognizes a numeric default only with a digit before its point.
+  if (literal != nullptr && literal->kind == ast::Literal::Kind::kNumber) {
+    const std::size_t offset = literal->text.find_first_not_of('-');
+    if (literal->text[offset] == '.') literal->text.insert(offset, "0");
+  }
   if (literal != nullptr && literal->kind == ast::Literal::Kind::kNull) {
     // It overrides the default of a domain.
     return type.is_domain() ? "NULL" : "";
@@ -614,11 +619,12 @@ bool rename_type_reference(const Catalog& catalog, ast::Expression& expression,
 }
 
 Result<std::string> rename_column_references(std::string_view sql, std::string_view old_name,
-                                             std::string_view new_name) {
+                                             std::string_view new_name, bool needs_qualifier) {
   ast::Expression root = TRY(parse_expression(sql));
   visit_expressions(root, [&](ast::Expression& expression) {
     auto* reference = std::get_if<ast::ColumnReference>(&expression.node);
-    if (reference != nullptr && reference->column == old_name) reference->column = new_name;
+    if (reference == nullptr || (needs_qualifier && reference->table.empty())) return;
+    if (reference->column == old_name) reference->column = new_name;
   });
   return format_qualified_expression(root);
 }

@@ -85,8 +85,10 @@ Result<std::string> freeze_interval_default(StatementContext& context, const Col
 bool rename_type_reference(const Catalog& catalog, ast::Expression& expression,
                            const TypeSchema& schema, std::string_view new_name);
 
+// needs_qualifier is for the condition of a trigger, in which any other name is a whole row.
 Result<std::string> rename_column_references(std::string_view sql, std::string_view old_name,
-                                             std::string_view new_name);
+                                             std::string_view new_name,
+                                             bool needs_qualifier = false);
 
 // Makes implicit casts in sql explicit, so that sql keeps its operators when a
 // column changes to new_type. table has the old type.

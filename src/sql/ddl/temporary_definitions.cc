@@ -84,7 +84,8 @@ bool has_same_interface(const Catalog& old_catalog, const Catalog& catalog, Obje
 bool is_allowed_for_temporary_owner(const ast::DdlStatement& statement) {
   return has_any_body<ast::CreateTable, ast::CreateTableAs, ast::CreateIndex, ast::CreateSequence,
                       ast::AlterSequence, ast::AlterTable, ast::RenameObject, ast::DropObjects,
-                      ast::CreateRoutine, ast::DropRoutines, ast::CreateTrigger>(statement);
+                      ast::CreateRoutine, ast::DropRoutines, ast::CreateTrigger,
+                      ast::ChangeTrigger>(statement);
 }
 
 bool has_only_temporary_targets(const StatementContext& context,
@@ -111,6 +112,7 @@ bool has_only_temporary_targets(const StatementContext& context,
           [&](const ast::CreateRoutine& body) { return is_new(body.name); },
           [&](const ast::CreateIndex& body) { return is_relation(body.table); },
           [&](const ast::CreateTrigger& body) { return is_relation(body.table); },
+          [&](const ast::ChangeTrigger& body) { return is_relation(body.table); },
           [&](const ast::AlterTable& body) { return is_relation(body.table); },
           [&](const ast::RenameObject& body) { return is_relation(body.name); },
           [&](const ast::DropObjects& body) {

@@ -162,7 +162,8 @@ Result<std::vector<const TriggerSchema*>> list_column_triggers(const TableSchema
       ast::Expression condition = TRY(parse_stored_expression(trigger.condition_sql));
       visit_expressions(condition, [&](const ast::Expression& expression) {
         const auto* reference = std::get_if<ast::ColumnReference>(&expression.node);
-        is_named |= reference != nullptr && reference->column == column.name;
+        is_named |=
+            reference != nullptr && !reference->table.empty() && reference->column == column.name;
       });
     }
     if (is_named) triggers.push_back(&trigger);

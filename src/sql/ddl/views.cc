@@ -6,6 +6,7 @@
 
 #include "sql/binder/binder.h"
 #include "sql/catalog/object_names.h"
+#include "sql/ddl/row_type_uses.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/tables.h"
 #include "sql/parser/keywords.h"
@@ -32,9 +33,9 @@ std::uint16_t get_column_id_limit(const Catalog& catalog, ObjectId relation_id) 
   return view == nullptr ? std::numeric_limits<std::uint16_t>::max() : view->columns.size();
 }
 
-// Returns a view that has only the column limits that the options of statement ask for.
+// Returns a view that has only what the options of statement ask for.
 Result<ViewSchema> resolve_column_limits(const Catalog& catalog, const ast::CreateView& statement) {
-  ViewSchema view;
+  ViewSchema view{.syntax_version = statement.syntax_version.value_or(kCurrentSyntaxVersion)};
   for (const auto& [name, count] : statement.visible_column_counts) {
     const ObjectId id =
         get_relation_id(TRY(catalog.resolve_relation(name.schema, name.name, kStoredSearchPath)));
@@ -69,13 +70,6 @@ Result<BindingTrace> trace_query(StatementContext& context, std::string_view sql
                                  const ViewSchema* new_view = nullptr) {
   BindingTrace trace;
   TRY(bind_statement(*TRY(parse_query(sql)), context, {}, &trace, new_view));
-  return trace;
-}
-
-Result<BindingTrace> trace_view(CatalogEditor& editor, const ViewSchema& view) {
-  Result<BindingTrace> trace = trace_query(
-      editor.get_context(), "TABLE " + format_qualified_name(editor.get_catalog(), &view));
-  if (!trace) trace.error()->detail = fmt::format(R"(The error is in view "{}".)", view.name);
   return trace;
 }
 
@@ -153,7 +147,7 @@ Result<void> check_replacement(const Catalog& catalog, const ViewSchema& old_vie
 // A whole-row reference to view_id includes its new columns, which a GROUP BY may not cover.
 Result<void> check_grouped_dependents(CatalogEditor& editor, ObjectId view_id) {
   for (const ViewSchema* dependent : list_dependent_views(editor.get_catalog(), view_id)) {
-    Result<BindingTrace> trace = trace_view(editor, *dependent);
+    Result<BindingTrace> trace = trace_view(editor.get_context(), *dependent);
     if (!trace && trace.error()->code == ErrorCode::kGroupingError) {
       return Failure(std::move(trace.error()));
     }
@@ -162,6 +156,13 @@ Result<void> check_grouped_dependents(CatalogEditor& editor, ObjectId view_id) {
 }
 
 }  // namespace
+
+Result<BindingTrace> trace_view(StatementContext& context, const ViewSchema& view) {
+  Result<BindingTrace> trace =
+      trace_query(context, "TABLE " + format_qualified_name(*context.catalog, &view));
+  if (!trace) trace.error()->detail = fmt::format(R"(The error is in view "{}".)", view.name);
+  return trace;
+}
 
 Result<std::string> expand_name_arrays(std::string_view sql, BindingTrace trace) {
   for (auto& [position, literal] : trace.literals) {
@@ -214,7 +215,10 @@ Result<void> create_view(CatalogEditor& editor, const ast::CreateView& statement
   view.sql = TRY(freeze_literals(view.sql, trace));
   {
     const StoredSqlScope scope(editor.get_context());
-    view.dependencies = TRY(trace_query(editor.get_context(), view.sql, &limits)).named_objects;
+    BindingTrace stored_trace = TRY(trace_query(editor.get_context(), view.sql, &limits));
+    view.dependencies = std::move(stored_trace.named_objects);
+    view.syntax_version =
+        stored_trace.depends_on_syntax_version ? limits.syntax_version : kCurrentSyntaxVersion;
   }
   for (const RelationAccess& access : plan.accesses) {
     view.dependencies.push_back(access.id);
@@ -240,6 +244,7 @@ Result<void> create_view(CatalogEditor& editor, const ast::CreateView& statement
   } else if (const auto* old_view = get_relation_as<ViewSchema>(*existing)) {
     TRY(check_replacement(editor.get_catalog(), *old_view, view));
     view.id = old_view->id;
+    TRY(add_row_type_dependencies(editor, view.id));
     // The comments stay.
     view.comment = old_view->comment;
     std::ranges::copy(old_view->columns, view.columns.begin());
@@ -291,12 +296,18 @@ Result<std::vector<const ViewSchema*>> list_column_views(CatalogEditor& editor,
                                                          std::uint16_t column_index) {
   std::vector<const ViewSchema*> views;
   for (const ViewSchema* view : list_dependent_views(editor.get_catalog(), table.id)) {
-    const BindingTrace trace = TRY(trace_view(editor, *view));
+    const BindingTrace trace = TRY(trace_view(editor.get_context(), *view));
     const auto uses_column = [&](const BindingTrace::Table& use) {
       return use.id == table.id &&
              std::ranges::count(trace.used_slots, use.first_slot + column_index) > 0;
     };
-    if (std::ranges::any_of(trace.tables, uses_column)) views.push_back(view);
+    const auto is_column = [&](const BindingTrace::Field& field) {
+      return field.relation_id == table.id && field.column_id == table.columns[column_index].id;
+    };
+    if (std::ranges::any_of(trace.tables, uses_column) ||
+        std::ranges::any_of(trace.used_fields, is_column)) {
+      views.push_back(view);
+    }
   }
   return views;
 }
@@ -312,7 +323,7 @@ Result<std::vector<const ViewSchema*>> list_primary_key_views(CatalogEditor& edi
   const ContextScope scope(editor.get_context(), editor.get_transaction(), keyless_catalog);
   std::vector<const ViewSchema*> views;
   for (const ViewSchema* view : list_dependent_views(catalog, table.id)) {
-    const Result<BindingTrace> trace = trace_view(editor, *view);
+    const Result<BindingTrace> trace = trace_view(editor.get_context(), *view);
     if (trace) continue;
     if (trace.error()->code != ErrorCode::kGroupingError) return Failure(trace.error());
     views.push_back(view);
@@ -324,7 +335,7 @@ Result<void> put_renamed_object(CatalogEditor& editor, ObjectId id, CatalogObjec
                                 std::string_view new_literal) {
   std::vector<std::pair<const ViewSchema*, BindingTrace>> old_traces;
   for (const ViewSchema* view : list_dependent_views(editor.get_catalog(), id)) {
-    old_traces.emplace_back(view, TRY(trace_view(editor, *view)));
+    old_traces.emplace_back(view, TRY(trace_view(editor.get_context(), *view)));
   }
   std::vector<ViewSchema> changed_views;
   for (const auto& [view, old_trace] : old_traces) {
@@ -336,7 +347,7 @@ Result<void> put_renamed_object(CatalogEditor& editor, ObjectId id, CatalogObjec
   }
   TRY(editor.put_object(std::move(object)));
   for (const auto& [view, old_trace] : old_traces) {
-    const Result<BindingTrace> trace = trace_view(editor, *view);
+    const Result<BindingTrace> trace = trace_view(editor.get_context(), *view);
     if (!trace || trace->used_slots != old_trace.used_slots ||
         trace->named_objects != old_trace.named_objects ||
         trace->json_keys != old_trace.json_keys) {

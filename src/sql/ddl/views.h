@@ -15,8 +15,11 @@ Result<void> create_view(CatalogEditor& editor, const ast::CreateView& statement
 // Applies expand_name_array to the literals of a query, which an earlier release may have stored.
 Result<std::string> expand_name_arrays(std::string_view sql, BindingTrace trace);
 
-// Makes each view that names the type or schema id depend on it. Earlier releases omitted the
-// dependencies of literals.
+// Binds a query that reads view.
+Result<BindingTrace> trace_view(StatementContext& context, const ViewSchema& view);
+
+// Makes each view that names the object id depend on it. Earlier releases omitted the dependencies
+// of literals and row types.
 Result<void> add_missing_dependencies(CatalogEditor& editor, ObjectId id);
 
 // Returns the columns of a user's table or view, and none for any other relation.

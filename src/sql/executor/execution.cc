@@ -97,6 +97,8 @@ class Execution::State {
     frame_.context = &context;
     frame_.memory_limits = context.get_memory_limits(MemoryUse::kQuery);
     frame_.parameters.assign(parameters.begin(), parameters.end());
+    if (plan_->has_virtual_scan && plan_->calls_volatile_routine)
+      frame_.initial_catalog = std::make_unique<const Catalog>(*context.catalog);
     row_count_ = 0;
     next_buffered_row_ = 0;
     if (plan_->explain_mode != ExplainMode::kNone) return explain();

@@ -41,6 +41,7 @@ void Frame::reset() {
     if (table) table->close();
   }
   clear_values();
+  initial_catalog.reset();
   scan_cost = 0;
   if (statistics) statistics->clear();
   clear_and_trim(write_runs);

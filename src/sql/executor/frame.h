@@ -60,6 +60,8 @@ class Frame final : public ExpressionFrame {
   MemoryAccount memory{memory_limits};
   // Set while a plan with nested writes is open, and by Execution::run_as_one_statement.
   std::optional<StatementSnapshot> snapshot;
+  // For system tables, which must not show the schema changes of the plan's own routines.
+  std::unique_ptr<const Catalog> initial_catalog;
   // Of all rows that table scans have read, in the unit of ScanEstimate.
   double scan_cost = 0;
   // The operators have buffers that are too large to keep for the next run.

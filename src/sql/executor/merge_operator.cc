@@ -35,6 +35,11 @@ class MergeOperator final : public Operator {
       Action* const action = TRY(select_action());
       if (action != nullptr && TRY(apply_action(*action))) return true;
     }
+    for (const Kind kind : {Kind::kDelete, Kind::kUpdate, Kind::kInsert}) {
+      for (const Action& action : actions_) {
+        if (action.kind == kind) action.modifier.end_statement();
+      }
+    }
     return false;
   }
 

@@ -44,6 +44,7 @@ class ModifyOperator final : public Operator {
       // that changes the row. The first change is the only one.
       if (TRY(modifier_.prepare_row(old_row)) && TRY(modifier_.write_row(old_row))) return true;
     }
+    modifier_.end_statement();
     return false;
   }
 
@@ -78,7 +79,10 @@ class ModifyOperator final : public Operator {
       row.assign(values.begin(), values.end());
       return true;
     };
-    if (!TRY(lookahead_->advance(*frame.context->transaction, read_row))) return false;
+    if (!TRY(lookahead_->advance(*frame.context->transaction, read_row))) {
+      modifier_.end_statement();
+      return false;
+    }
     std::ranges::copy(lookahead_->get_row(), modifier_.get_new_row().begin());
     return modifier_.write_row({});
   }
@@ -122,6 +126,8 @@ class UpsertOperator final : public Operator {
       TRY(check_not_null(*get_frame().context, table_, row));
       if (TRY(upsert_row(row))) return true;
     }
+    if (updater_) updater_->end_statement();
+    inserter_.end_statement();
     return false;
   }
 

@@ -1,6 +1,7 @@
 #include "sql/executor/partition_modifier.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "sql/evaluator/evaluator.h"
 #include "sql/executor/row_modifier.h"
@@ -79,6 +80,9 @@ class PartitionModifyOperator final : public Operator {
   Result<bool> advance() override {
     while (TRY(get_input().advance())) {
       if (TRY(modifier_.modify_row(get_old_row(get_frame(), modify_)))) return true;
+    }
+    for (const TableTriggers& triggers : std::views::reverse(triggers_)) {
+      triggers.end_statement(*get_frame().context);
     }
     return false;
   }

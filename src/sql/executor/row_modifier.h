@@ -27,6 +27,9 @@ class RowModifier {
   Result<void> begin_statement() {
     return modify_.is_routed ? Result<void>() : triggers_.begin_statement(*frame_.context);
   }
+  void end_statement() const {
+    if (!modify_.is_routed) triggers_.end_statement(*frame_.context);
+  }
   // Computes get_new_row. Returns false if the row is to be skipped. An insert ignores old_row.
   Result<bool> prepare_row(StoredRow old_row);
   // Returns whether the last prepare_row has skipped a routed update, because the new row belongs

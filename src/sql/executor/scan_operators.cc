@@ -1,5 +1,7 @@
 // The operators without inputs, other than the scan of a table.
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "sql/evaluator/evaluator.h"
@@ -17,7 +19,13 @@ class VirtualScanOperator final : public Operator {
 
   Result<void> open() override {
     next_index_ = 0;
-    if (!rows_) rows_ = TRY(scan_.table->generate_rows(*get_frame().context));
+    if (rows_) return {};
+    StatementContext& context = *get_frame().context;
+    const absl::Cleanup restore_catalog = [&context, catalog = context.catalog] {
+      context.catalog = catalog;
+    };
+    if (const Catalog* catalog = get_frame().initial_catalog.get()) context.catalog = catalog;
+    rows_ = TRY(scan_.table->generate_rows(context));
     return {};
   }
 
@@ -71,7 +79,17 @@ class RoutineRows final : public RowGenerator {
     const SystemFunction& function = *call.get_if<plan::SystemCall>()->function;
     std::vector<Value> arguments;
     TRY(evaluate_row(frame, call.operands, arguments));
-    if (function.is_strict && has_null(arguments)) return {};
+    const bool is_skipped = function.is_strict && has_null(arguments);
+    const auto* routine =
+        function.routine ? frame.context->catalog->find_object<RoutineSchema>(function.routine->id)
+                         : nullptr;
+    if (routine != nullptr && !routine->returns_set) {
+      const Value result =
+          is_skipped ? Value()
+                     : TRY(frame.context->call_routine(*function.routine, arguments, nullptr));
+      return rows_.append_row({&result, 1});
+    }
+    if (is_skipped) return {};
     if (!function.routine) return function.append_rows(*frame.context, arguments, rows_);
     TRY(frame.context->call_routine(*function.routine, arguments, &rows_));
     return {};

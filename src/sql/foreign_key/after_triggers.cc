@@ -21,15 +21,16 @@ auto allow_nested_writes(StatementFrame& frame) {
   });
 }
 
-// As in PostgreSQL, the UPDATE triggers of ON CONFLICT precede its INSERT triggers.
-Result<void> queue_statement_triggers(SessionContext& context) {
-  TriggerQueue* const queue = context.statement->triggers.get();
-  if (queue == nullptr) return {};
-  for (auto change = queue->changes.rbegin(); change != queue->changes.rend(); ++change) {
-    if (std::exchange(change->is_queued, true)) continue;
-    TRY(TableTriggers(*change->table, change->event, change->columns)
-            .visit_statement_calls(context, /*is_before=*/false,
-                                   [&](const TriggerCall& call) { return queue->add_call(call); }));
+// As in PostgreSQL, each fires once, where the last part of the statement with its change ends.
+Result<void> queue_statement_triggers(SessionContext& context, TriggerQueue& queue) {
+  const std::size_t row_call_count = queue.get_call_count();
+  for (const TriggerQueue::Change& change : std::exchange(queue.changes, {})) {
+    const std::size_t next_index = change.end_index.value_or(row_call_count);
+    TRY(TableTriggers(*change.table, change.event, change.columns)
+            .visit_statement_calls(context, /*is_before=*/false, [&](const TriggerCall& call) {
+              return next_index < row_call_count ? queue.insert_call(call, next_index)
+                                                 : queue.add_call(call);
+            }));
   }
   return {};
 }
@@ -76,10 +77,9 @@ Result<void> run_modifying_statement(SessionContext& context,
   const auto restore_access = allow_nested_writes(frame);
   const absl::Cleanup discard_triggers = [&frame] { frame.triggers.reset(); };
   TRY(change_rows());
-  TRY(queue_statement_triggers(context));
   TRY(enforce_foreign_keys(context));
   if (!frame.triggers) return {};
-  TRY(queue_statement_triggers(context));
+  TRY(queue_statement_triggers(context, *frame.triggers));
   return fire_triggers(context, *frame.triggers, /*may_defer=*/true);
 }
 

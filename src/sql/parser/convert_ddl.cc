@@ -164,18 +164,22 @@ Result<ast::DdlStatement> convert_create_index(const IndexStmt& statement) {
   return ast::DdlStatement{std::move(result), "CREATE INDEX"};
 }
 
-Result<std::vector<std::pair<ast::QualifiedName, std::uint16_t>>> convert_view_options(
-    const List* options) {
-  std::vector<std::pair<ast::QualifiedName, std::uint16_t>> column_counts;
+Result<void> convert_view_options(const List* options, ast::CreateView& view) {
   for (const DefElem* option : get_elements<DefElem>(options)) {
+    const bool has_text = option->arg != nullptr &&
+                          (get_tag(option->arg) == T_Integer || get_tag(option->arg) == T_String);
+    const std::string text = has_text ? convert_value_to_text(option->arg) : "";
+    if (option->defnamespace == nullptr && copy_string(option->defname) == "syntax_version") {
+      if (text != "1" && text != "2")
+        return make_error(ErrorCode::kInvalidParameterValue, "syntax_version must be 1 or 2");
+      view.syntax_version = text == "1" ? 1 : 2;
+      continue;
+    }
     if (copy_string(option->defnamespace) != "visible_columns") {
       TRY(check_security_option(*option));
       continue;
     }
     std::uint32_t count = 0;
-    const bool has_text = option->arg != nullptr &&
-                          (get_tag(option->arg) == T_Integer || get_tag(option->arg) == T_String);
-    const std::string text = has_text ? convert_value_to_text(option->arg) : "";
     const std::size_t count_offset = text.rfind('.') + 1;
     if (!absl::SimpleAtoi(text.substr(count_offset), &count) ||
         !std::in_range<std::uint16_t>(count)) {
@@ -183,23 +187,23 @@ Result<std::vector<std::pair<ast::QualifiedName, std::uint16_t>>> convert_view_o
                         "visible_columns.{} requires a column count", option->defname);
     }
     const std::string namespace_name = count_offset == 0 ? "" : text.substr(0, count_offset - 1);
-    column_counts.emplace_back(ast::QualifiedName{namespace_name, option->defname}, count);
+    view.visible_column_counts.emplace_back(ast::QualifiedName{namespace_name, option->defname},
+                                            count);
   }
-  return column_counts;
+  return {};
 }
 
 Result<ast::DdlStatement> convert_create_view(const ViewStmt& statement, std::string_view text) {
   TRY(reject_unsupported({{statement.withCheckOption != NO_CHECK_OPTION, "WITH CHECK OPTION"}}));
   const SplitText split = split_at_as_keyword(text);
   TRY(reject_unsupported({{split.has_recursive_keyword, "CREATE RECURSIVE VIEW"}}));
-  return ast::DdlStatement{
-      ast::CreateView{.name = TRY(convert_new_name(*statement.view)),
-                      .replaces = statement.replace,
-                      .column_names = convert_strings(statement.aliases),
-                      .query = TRY(convert_query(statement.query)),
-                      .query_sql = std::string(split.remainder),
-                      .visible_column_counts = TRY(convert_view_options(statement.options))},
-      "CREATE VIEW"};
+  ast::CreateView view{.name = TRY(convert_new_name(*statement.view)),
+                       .replaces = statement.replace,
+                       .column_names = convert_strings(statement.aliases),
+                       .query = TRY(convert_query(statement.query)),
+                       .query_sql = std::string(split.remainder)};
+  TRY(convert_view_options(statement.options, view));
+  return ast::DdlStatement{std::move(view), "CREATE VIEW"};
 }
 
 Result<ast::DdlStatement> convert_create_sequence(const CreateSeqStmt& statement) {

@@ -61,7 +61,8 @@ Result<GroupingSets> convert_element(const Node* node, std::vector<ast::Expressi
   if (get_tag(node) == T_GroupingSet) {
     return convert_grouping_set(cast_node<GroupingSet>(node), keys, depth);
   }
-  if (get_tag(node) == T_RowExpr) {
+  // An explicit ROW is one key.
+  if (get_tag(node) == T_RowExpr && cast_node<RowExpr>(node).row_format == COERCE_IMPLICIT_CAST) {
     return convert_elements(cast_node<RowExpr>(node).args, keys, depth);
   }
   keys.push_back(TRY(convert_expression(node, depth)));

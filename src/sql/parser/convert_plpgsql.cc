@@ -1,5 +1,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 
 #include <map>
 #include <ranges>
@@ -59,6 +60,28 @@ Result<ReportField> convert_diagnostic(PLpgSQL_getdiag_kind kind) {
   }
 }
 
+// Returns the variable whose unquoted name is all of expression.
+std::optional<VariableIndex> find_variable(const std::string& expression,
+                                           const PLpgSQL_nsitem* scope) {
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): the library only reads the scope.
+  auto* const first_item = const_cast<PLpgSQL_nsitem*>(scope);
+  const PLpgSQL_nsitem* const item =
+      plpgsql_ns_lookup(first_item, /*localmode=*/false, normalize_word(expression).c_str(),
+                        nullptr, nullptr, nullptr);
+  return item == nullptr ? std::nullopt : std::optional<VariableIndex>(item->itemno);
+}
+
+// Returns whether subscript, the text between brackets, has a colon that is not part of a cast or
+// of a nested subscript.
+bool is_slice(std::string_view subscript) {
+  int depth = 0;
+  return std::ranges::any_of(absl::StrReplaceAll(std::string(subscript), {{"::", ""}}),
+                             [&](char character) {
+                               depth += int{character == '['} - int{character == ']'};
+                               return depth == 0 && character == ':';
+                             });
+}
+
 class ProgramConverter {
  public:
   ProgramConverter(const PLpgSQL_function& function, const Signature& signature)
@@ -98,7 +121,9 @@ class ProgramConverter {
       if (scalar.datatype->typoid == kRefcursorOid) {
         if (scalar.cursor_explicit_expr == nullptr && variable.default_val != nullptr)
           return make_unsupported_error("a cursor as a value");
-        program_.variables[number] = {.name = variable.refname, .is_cursor = true};
+        program_.variables[number] = {.name = variable.refname,
+                                      .is_cursor = true,
+                                      .is_bound = scalar.cursor_explicit_expr != nullptr};
         return {};
       }
       type_name = copy_string(scalar.datatype->typname);
@@ -106,8 +131,11 @@ class ProgramConverter {
     std::optional<Sql> default_value;
     if (const PLpgSQL_expr* value = variable.default_val)
       default_value = convert_assigned_value(value->query, value->ns);
-    program_.variables[number] = {variable.refname, std::move(type_name), variable.notnull,
-                                  std::move(default_value)};
+    program_.variables[number] = {.name = variable.refname,
+                                  .type_name = std::move(type_name),
+                                  .is_not_null = variable.notnull,
+                                  .default_value = std::move(default_value),
+                                  .is_constant = variable.isconst};
     return {};
   }
 
@@ -130,11 +158,12 @@ class ProgramConverter {
   Sql convert_sql(const PLpgSQL_expr* sql) { return {sql->query, convert_scope(sql->ns)}; }
 
   Sql convert_assigned_value(const std::string& value, const PLpgSQL_nsitem* scope) {
+    const std::optional<VariableIndex> variable = find_variable(value, scope);
     // The subscripts of the copy would start at 1.
-    if (program_.signature.is_trigger && normalize_word(value) == "tg_argv") {
+    if (variable && program_.is_trigger_argument_array(*variable)) {
       failure_ = make_unsupported_error("assigning TG_ARGV as a whole");
     }
-    return {"SELECT " + value, convert_scope(scope)};
+    return {"SELECT " + value, convert_scope(scope), variable};
   }
   Sql convert_value(const PLpgSQL_expr* value) {
     return {fmt::format("SELECT {}", value->query), convert_scope(value->ns)};
@@ -329,7 +358,7 @@ class ProgramConverter {
     const std::size_t value_start = text.find('=', length) + 1;
     const Target target = convert_target(node.varno);
     if (depth != 0 || (!target.field_name.empty() && !target.outer_target) ||
-        text.find_first_of("[.", length) < value_start) {
+        text.find_first_of("[.", length) < value_start || is_slice(text.substr(1, length - 1))) {
       return make_unsupported_error("this assignment to a part of an array");
     }
     const Sql index{fmt::format("SELECT {}", text.substr(1, length - 1)),
@@ -431,11 +460,9 @@ class ProgramConverter {
     }
     if (!needs_value)
       return make_error(ErrorCode::kDatatypeMismatch, "RETURN cannot have a value here");
-    const PLpgSQL_nsitem* const item =
-        plpgsql_ns_lookup(node.expr->ns, /*localmode=*/false,
-                          normalize_word(node.expr->query).c_str(), nullptr, nullptr, nullptr);
-    if (item == nullptr) return Return{.value = convert_value(node.expr)};
-    return Return{.variable = resolve_variable(item->itemno)};
+    const std::optional<VariableIndex> variable = find_variable(node.expr->query, node.expr->ns);
+    if (!variable) return Return{.value = convert_value(node.expr)};
+    return Return{.variable = resolve_variable(*variable)};
   }
 
   Result<Body> convert_body(const PLpgSQL_stmt_return_next& node) {

@@ -202,8 +202,10 @@ Result<ast::ColumnName> convert_target_column(const ResTarget& target) {
 }
 
 bool is_wildcard(const Node* node) {
-  return get_tag(node) == T_ColumnRef &&
-         get_tag(get_elements(cast_node<ColumnRef>(node).fields).back()) == T_A_Star;
+  const List* steps = nullptr;
+  if (get_tag(node) == T_ColumnRef) steps = cast_node<ColumnRef>(node).fields;
+  if (get_tag(node) == T_A_Indirection) steps = cast_node<A_Indirection>(node).indirection;
+  return steps != nullptr && get_tag(get_elements(steps).back()) == T_A_Star;
 }
 
 // The grammar reports `(a, b) = source` as one target per column, each of which refers to source.
@@ -214,8 +216,6 @@ Result<void> append_multiple_assignment(ast::ColumnName column, const MultiAssig
       std::ranges::none_of(get_elements(cast_node<RowExpr>(reference.source).args), is_wildcard)) {
     const auto& row = cast_node<RowExpr>(reference.source);
     if (list_length(row.args) != reference.ncolumns) {
-      // An unsupported element such as (expression).* can be the cause.
-      TRY(convert_expressions(row.args, depth));
       return make_syntax_error("number of columns does not match number of values", row.location);
     }
     const Node* value = get_elements(row.args)[reference.colno - 1];

@@ -171,6 +171,8 @@ struct CreateView {
   // The options visible_columns.<relation>: query sees only that many of the relation's columns.
   // Outside public, the value is '<schema>.<count>'.
   std::vector<std::pair<QualifiedName, std::uint16_t>> visible_column_counts;
+  // See ViewSchema.
+  std::optional<std::uint8_t> syntax_version;
 };
 
 struct CreateSequence {

@@ -35,6 +35,8 @@ struct Sql {
   std::string text;
   // The last of the visible Program::scope_entries.
   std::optional<std::size_t> scope_index;
+  // Set if the value of an assignment is only the name of this variable.
+  std::optional<VariableIndex> variable{};
 };
 
 struct Declaration {
@@ -45,6 +47,9 @@ struct Declaration {
   std::optional<Sql> default_value;
   // Has no value, and belongs to one run of its program.
   bool is_cursor = false;
+  // A cursor that is declared with its query.
+  bool is_bound = false;
+  bool is_constant = false;
 };
 
 struct Target {
@@ -269,6 +274,11 @@ struct Program {
   // False for the body of an SQL function.
   bool assigns_call_outputs = true;
   Statement body;
+
+  // Returns whether the variable is TG_ARGV, whose subscripts start at 0.
+  [[nodiscard]] bool is_trigger_argument_array(VariableIndex index) const {
+    return signature.is_trigger && index == parameter_variables.back();
+  }
 };
 
 }  // namespace quorate::plpgsql

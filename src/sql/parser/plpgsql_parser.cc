@@ -60,6 +60,7 @@ Failure convert_error(const ErrorData& error) {
   if (message.starts_with("collations are not")) {
     return make_unsupported_error("COLLATE in a declaration");
   }
+  if (message == R"(variable "$0" does not exist)") return make_unsupported_error("$0");
   if (message.starts_with("memory exhausted")) {
     return make_error(ErrorCode::kStatementTooComplex, "{}", message);
   }

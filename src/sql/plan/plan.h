@@ -86,6 +86,7 @@ struct Plan {
   // Includes an immutable one.
   bool calls_stable_routine = false;
   bool fires_before_triggers = false;
+  bool has_virtual_scan = false;
   // Planning can take too long for the event loop.
   bool is_large = false;
   std::vector<RelationAccess> accesses;

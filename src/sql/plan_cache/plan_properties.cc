@@ -178,7 +178,7 @@ SettingReads list_opening_setting_reads(const Plan& plan) {
 }
 
 bool scans_virtual_table(const Plan& plan) {
-  return !list_nodes<plan::VirtualScan>(plan).empty();
+  return plan.has_virtual_scan;
 }
 
 bool assigns_transaction_id(const Plan& plan) {

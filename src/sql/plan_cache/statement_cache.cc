@@ -86,6 +86,24 @@ std::uint64_t compute_fingerprint(const Plan& plan) {
   return fingerprint;
 }
 
+Failure make_parameter_type_error(std::size_t index, std::uint32_t oid) {
+  return make_error(ErrorCode::kFeatureNotSupported,
+                    "the type of parameter ${} (OID {}) is not supported", index + 1, oid);
+}
+
+// Adds the base type of each domain that a client has declared by its OID.
+Result<std::vector<Type>> resolve_domains(const Catalog& catalog,
+                                          std::span<const Type> declared_types) {
+  std::vector<Type> types(declared_types.begin(), declared_types.end());
+  for (Type& type : types) {
+    if (type.id != TypeId::kUnknown || !type.is_domain()) continue;
+    if (!catalog.find_type_by_oid(get_oid(type.domain)))
+      return make_parameter_type_error(&type - types.data(), get_oid(type.domain));
+    type = catalog.get_declared_type(type.domain);
+  }
+  return types;
+}
+
 Result<std::shared_ptr<ParsedStatement>> parse_statement(
     std::string_view sql, std::span<const std::uint32_t> parameter_type_oids) {
   std::vector<ast::Statement> statements = TRY(parse_statements(sql));
@@ -96,17 +114,23 @@ Result<std::shared_ptr<ParsedStatement>> parse_statement(
   std::vector<Type> types;
   for (const std::uint32_t oid : parameter_type_oids) {
     const std::optional<TypeId> type = oid == 0 ? TypeId::kUnknown : find_type_by_oid(oid);
-    if (!type || get_type_info(*type).category == TypeCategory::kPseudo) {
-      return make_error(ErrorCode::kFeatureNotSupported,
-                        "the type of parameter ${} (OID {}) is not supported", types.size() + 1,
-                        oid);
+    if (const auto id = static_cast<TypeId>(oid); get_user_type_kind(id) == UserTypeKind::kDomain) {
+      types.push_back({.id = TypeId::kUnknown, .domain = id});
+    } else if (type &&
+               (type == TypeId::kVoid || get_type_info(*type).category != TypeCategory::kPseudo)) {
+      types.push_back({*type});
+    } else {
+      return make_parameter_type_error(types.size(), oid);
     }
-    types.push_back({*type});
   }
   std::optional<ast::Statement> syntax;
   if (!statements.empty()) syntax = std::move(statements.front());
-  return std::make_shared<ParsedStatement>(std::make_shared<const std::string>(sql),
-                                           std::move(syntax), std::move(types));
+  auto statement = std::make_shared<ParsedStatement>(std::make_shared<const std::string>(sql),
+                                                     std::move(syntax), types);
+  // Only planning resolves a domain.
+  const auto domain = std::ranges::find_if(types, &Type::is_domain);
+  if (domain == types.end() || statement->has_plan()) return statement;
+  return make_parameter_type_error(domain - types.begin(), get_oid(domain->domain));
 }
 
 }  // namespace
@@ -236,7 +260,7 @@ Result<std::shared_ptr<CachedPlan>> ParsedStatement::get_plan(
 
 Result<std::shared_ptr<CachedPlan>> ParsedStatement::create_plan(
     StatementContext& context, const std::shared_ptr<const Catalog>& catalog,
-    std::span<const Type> parameter_types) const {
+    std::span<const Type> declared_types) const {
   const auto dependencies = std::make_shared<CatalogDependencies>();
   auto cached =
       std::make_shared<CachedPlan>(CachedPlan{.catalog = catalog,
@@ -247,6 +271,7 @@ Result<std::shared_ptr<CachedPlan>> ParsedStatement::create_plan(
       [&context, original = std::exchange(context.catalog, &traced_catalog)] {
         context.catalog = original;
       };
+  const std::vector<Type> parameter_types = TRY(resolve_domains(traced_catalog, declared_types));
   const std::uint64_t input_count = context.evaluation.session_dependent_input_count;
   if (const auto* explain = std::get_if<ast::Explain>(&syntax_->body)) {
     cached->plan = TRY(plan_explain(*explain, context, parameter_types));

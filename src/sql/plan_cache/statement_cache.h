@@ -83,6 +83,10 @@ class ParsedStatement {
                   std::vector<Type> declared_types = {});
 
   [[nodiscard]] const std::shared_ptr<const std::string>& get_source() const { return source_; }
+  // Returns the part of the source that has the statement.
+  [[nodiscard]] std::string_view get_text() const {
+    return syntax_ ? std::string_view(*source_).substr(syntax_->offset, syntax_->length) : "";
+  }
   [[nodiscard]] const std::vector<Type>& get_declared_types() const { return declared_types_; }
   // Returns what the syntax shows. resolve_effect can replace kRead.
   [[nodiscard]] StatementEffect get_effect() const { return effect_; }
@@ -120,7 +124,7 @@ class ParsedStatement {
                                                const std::shared_ptr<const Catalog>& catalog);
   Result<std::shared_ptr<CachedPlan>> create_plan(StatementContext& context,
                                                   const std::shared_ptr<const Catalog>& catalog,
-                                                  std::span<const Type> parameter_types) const;
+                                                  std::span<const Type> declared_types) const;
 
   // Returns the effect of the plan for catalog, which includes those of views and functions.
   Result<StatementEffect> resolve_effect(StatementContext& context,

@@ -27,6 +27,11 @@ class ColumnPruner {
         number != nullptr && !needed_.contains(number->slot)) {
       node = Node(std::move(node.inputs[0]));
     }
+    while (auto* window = node.get_if<plan::Window>()) {
+      std::erase_if(window->calls, [&](const auto& call) { return is_unused(call.call); });
+      if (!window->calls.empty()) break;
+      node = Node(std::move(node.inputs[0]));
+    }
     std::visit([&](auto& operation) { prune_operation(operation, node); }, node.get_operation());
     add_read_slots(node, needed_);
     if (node.get_if<plan::Choice>() != nullptr) {
@@ -51,6 +56,14 @@ class ColumnPruner {
       pruner.prune_tree(alternative);
       plan::add_slots(pruner.needed_, needed_);
     }
+  }
+
+  // Such a call could still fail the query.
+  [[nodiscard]] bool is_unused(const plan::AggregateCall& call) const {
+    return !needed_.contains(call.slot) &&
+           std::ranges::none_of(call.arguments, plan::is_volatile) &&
+           std::ranges::none_of(call.sort_values, plan::is_volatile) &&
+           !(call.filter && is_volatile(*call.filter));
   }
 
   [[nodiscard]] std::vector<Slot> list_needed_slots(const Node& input) const {
@@ -92,6 +105,7 @@ class ColumnPruner {
   }
 
   void prune_operation(plan::Aggregation& aggregation, Node& node) {
+    std::erase_if(aggregation.calls, [&](const auto& call) { return is_unused(call); });
     if (aggregation.keys.empty()) return;
     add_read_slots(node, needed_);
     aggregation.input_slots = list_needed_slots(node.inputs[0]);

@@ -274,11 +274,38 @@ class InnerJoinPlanner {
     return sequence;
   }
 
+  // Returns whether input_index is a lateral function that could fail on rows which an input
+  // written before it excludes, and that input can be joined to sequence without the function's
+  // columns.
+  [[nodiscard]] bool precedes_filtering_input(const Sequence& sequence,
+                                              std::size_t input_index) const {
+    const JoinInput& function = inputs_[input_index];
+    if (function.is_volatile || !has_intersection(function.outer_slots, all_slots_) ||
+        !is_fallible_function(function.node)) {
+      return false;
+    }
+    const auto connects = [&](const SlotSet& left, const SlotSet& right) {
+      return std::ranges::any_of(conjunct_slots_, [&](const SlotSet& slots) {
+        return has_intersection(slots, left) && has_intersection(slots, right);
+      });
+    };
+    for (std::size_t index = 0; index < input_index; ++index) {
+      const SlotSet& slots = inputs_[index].written_slots;
+      if (std::ranges::count(sequence.input_indexes, index) == 0 &&
+          connects(slots, sequence.slots) && !connects(slots, function.written_slots)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   // Repeatedly adds the input that is cheapest to join next. A lateral reference is always to an
   // input written earlier, so there always is one.
   [[nodiscard]] Sequence complete_sequence(Sequence sequence) const {
-    const auto get_rank = [](const Sequence& candidate) {
-      return std::pair(candidate.ends_with_early_product, candidate.cost);
+    const auto get_rank = [&](const Sequence& candidate) {
+      return std::tuple(candidate.ends_with_early_product,
+                        precedes_filtering_input(sequence, candidate.input_indexes.back()),
+                        candidate.cost);
     };
     while (sequence.input_indexes.size() < inputs_.size()) {
       std::optional<Sequence> best;

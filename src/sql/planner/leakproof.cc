@@ -90,6 +90,19 @@ bool can_fail(const Expression& expression) {
   return contains_expression(expression, can_node_fail);
 }
 
+bool is_fallible_function(const plan::Node& node) {
+  if (const auto* scan = node.get_if<plan::FunctionScan>()) {
+    return std::ranges::any_of(scan->calls, [](const plan::SetFunctionCall& call) {
+      return call.name != "unnest" || std::ranges::any_of(call.arguments, can_fail);
+    });
+  }
+  const auto* project = node.get_if<plan::Project>();
+  if (project == nullptr) return false;
+  return (project->is_table_function &&
+          std::ranges::any_of(project->assignments, can_fail, &plan::Assignment::value)) ||
+         is_fallible_function(node.inputs[0]);
+}
+
 bool is_leakproof(const Expression& condition, const plan::SlotSet& view_slots) {
   if (!reads_slots(condition, view_slots)) return false;
   if (!can_fail(condition)) return true;

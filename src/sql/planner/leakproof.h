@@ -12,6 +12,9 @@ namespace quorate::planner {
 // Returns false only if expression raises no error for any row.
 [[nodiscard]] bool can_fail(const plan::Expression& expression);
 
+// Returns whether node is a function in FROM that some values of its arguments can make fail.
+[[nodiscard]] bool is_fallible_function(const plan::Node& node);
+
 // Returns whether condition reads view_slots, and cannot fail once its guards have succeeded.
 [[nodiscard]] bool is_leakproof(const plan::Expression& condition, const plan::SlotSet& view_slots);
 

@@ -5,6 +5,7 @@
 #include "sql/plan/traversal.h"
 #include "sql/plan/vector_operations.h"
 #include "sql/planner/estimate.h"
+#include "sql/planner/leakproof.h"
 #include "sql/planner/optimizer.h"
 
 namespace quorate::planner {
@@ -112,9 +113,11 @@ std::optional<std::vector<plan::Column>> find_inner_keys(const Semijoin& join,
   return keys;
 }
 
-bool joins_memoized_lateral(const Node& node) {
+// Returns whether node joins a lateral item that can have a side effect or fail.
+bool joins_impure_lateral(const Node& node) {
   return is_any_of<plan::Join>(node) &&
-         contains_node(node.inputs[1], plan::is_any_of<plan::Memoize>) &&
+         (contains_node(node.inputs[1], plan::is_any_of<plan::Memoize>) ||
+          is_fallible_function(node.inputs[1])) &&
          plan::has_intersection(get_outer_slots(node.inputs[1]), get_written_slots(node.inputs[0]));
 }
 
@@ -219,9 +222,9 @@ bool has_independent_input(const Plan& plan, const Expression& conjunct) {
 
 Node join_subqueries(Plan& plan, Node input, std::vector<Expression>& conjuncts,
                      const OrderRequest& order) {
-  // A test of the left rows comes first, so that the lateral item has no side effect for the
-  // others.
-  if (joins_memoized_lateral(input)) {
+  // A test of the left rows comes first, so that the lateral item has no side effect or error for
+  // the others.
+  if (joins_impure_lateral(input)) {
     const SlotSet right_slots = get_written_slots(input.inputs[1]);
     std::vector<Expression> right_conjuncts =
         plan::take_elements(conjuncts, [&](const Expression& conjunct) {

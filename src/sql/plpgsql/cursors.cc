@@ -85,9 +85,9 @@ void CursorSet::close_cursors_since(std::uint64_t opening_count) {
 Result<CursorSet::State*> CursorSet::get_open_state(VariableIndex cursor) {
   const std::string& name = program_.variables[cursor].name;
   const auto entry = cursors_.find(cursor);
-  if (entry == cursors_.end())
+  if (entry == cursors_.end() && !program_.variables[cursor].is_bound)
     return make_error(ErrorCode::kNullValueNotAllowed, R"(cursor variable "{}" is null)", name);
-  if (entry->second.rows) return &entry->second;
+  if (entry != cursors_.end() && entry->second.rows) return &entry->second;
   return make_error(ErrorCode::kInvalidCursorName, R"(cursor "{}" does not exist)", name);
 }
 

@@ -11,7 +11,14 @@ Result<void> ResultBuilder::add_value(const TypedValue& value) {
   if (!is_record_type(call_.result_type.id) || call_.result_type.is_domain()) {
     return store_value(TRY(variables_.convert_value(value, call_.result_type)));
   }
-  if (value.value.is_null()) return store_value(Value());
+  if (value.value.is_null()) {
+    // As in PostgreSQL, RETURN NEXT of a NULL row adds a row of NULL fields.
+    const Columns fields =
+        rows_ == nullptr || converts_columns_ ? nullptr : TRY(get_result_columns());
+    if (!fields) return store_value(Value());
+    return store_value(
+        TRY(make_row_value(call_.result_type.id, *fields, std::vector<Value>(fields->size()))));
+  }
   if (!is_record_type(value.type.id)) {
     return make_error(ErrorCode::kDatatypeMismatch,
                       "cannot return a scalar from a function that returns a row");

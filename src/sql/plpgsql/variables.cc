@@ -1,5 +1,7 @@
 #include "sql/plpgsql/variables.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 
 #include "types/record.h"
@@ -9,10 +11,17 @@
 namespace quorate::plpgsql {
 namespace {
 
+constexpr std::size_t kInlineFieldCount = 16;
+
 Result<void> check_assignable(const Program& program, const Target& target) {
   if (!target.is_constant) return {};
   return make_error(ErrorCode{pack_sqlstate("22005")}, R"(variable "{}" is declared CONSTANT)",
                     program.variables[target.variable].name);
+}
+
+Failure make_element_error() {
+  return make_error(ErrorCode::kFeatureNotSupported,
+                    "only an array element with a positive subscript can be assigned");
 }
 
 }  // namespace
@@ -94,8 +103,48 @@ Result<void> Variables::declare_variable(VariableIndex index, Type type) {
     Columns columns = TRY(get_columns(type));
     TRY(reset_variable(index, is_row ? kRow : kScalar, std::move(columns)));
   }
-  variables_[index].row_type = is_row ? type.id : TypeId::kRecord;
+  set_row_type(index, is_row ? type.id : TypeId::kRecord);
   return {};
+}
+
+void Variables::set_row_type(VariableIndex index, TypeId type) {
+  variables_[index].row_type = type;
+  variables_[index].catalog = type == TypeId::kRecord ? nullptr : context_.get_catalog();
+}
+
+// Each value stays with its column. If the type of the column has changed, a value keeps the old
+// one until the whole row is assigned.
+void Variables::update_fields(Variable& variable) {
+  const std::shared_ptr<const Catalog> old_catalog =
+      std::exchange(variable.catalog, context_.get_catalog());
+  const CatalogObject* const old_object = old_catalog->find_type_object(variable.row_type);
+  const CatalogObject* const object = variable.catalog->find_type_object(variable.row_type);
+  if (object == old_object || object == nullptr || old_object == nullptr) return;
+  const std::span<const ColumnSchema> old_columns = get_object_columns(*old_object);
+  if (old_columns.size() != variable.values.size()) return;
+  auto columns = std::make_shared<std::vector<ResultColumn>>();
+  std::vector<Value> values;
+  for (const ColumnSchema& column : get_object_columns(*object)) {
+    const std::size_t index =
+        std::ranges::find(old_columns, column.id, &ColumnSchema::id) - old_columns.begin();
+    values.push_back(index < old_columns.size() ? std::exchange(variable.values[index], Value())
+                                                : Value());
+    columns->push_back(
+        {column.name, values.back().is_null() ? column.type : (*variable.columns)[index].type});
+  }
+  for (const Value& dropped_value : variable.values) {
+    memory_->release_value(dropped_value);
+  }
+  variable.columns = std::move(columns);
+  variable.values = std::move(values);
+}
+
+Result<void> Variables::check_nullable(VariableIndex index) const {
+  const Declaration& declaration = program_.variables[index];
+  if (!declaration.is_not_null) return {};
+  return make_error(ErrorCode::kNullValueNotAllowed,
+                    R"(variable "{}" is declared NOT NULL, but its value is NULL)",
+                    declaration.name);
 }
 
 Result<void> Variables::define_variable(VariableIndex index, const TypedValue& value) {
@@ -103,20 +152,23 @@ Result<void> Variables::define_variable(VariableIndex index, const TypedValue& v
   return assign_value({.variable = index}, value);
 }
 
-Result<TypedValue> Variables::get_value(VariableIndex index) const {
-  const Variable& variable = variables_[index];
+Result<TypedValue> Variables::get_value(VariableIndex index) {
+  const Variable& variable = get_variable(index);
   if (variable.kind == Variable::Kind::kScalar)
     return TypedValue{variable.values.front(), variable.columns->front().type};
   if (!variable.columns || variable.is_null_row) return TypedValue{.type = {variable.row_type}};
   return TypedValue{TRY(make_row_value(variable.row_type, *variable.columns, variable.values)),
-                    {variable.row_type}};
+                    {variable.row_type},
+                    variable.row_type == TypeId::kRecord ? variable.columns : nullptr};
 }
 
 Result<void> Variables::assign_record(VariableIndex index, const TypedValue& source) {
   const Variable& variable = variables_[index];
   const bool is_row = variable.kind == Variable::Kind::kRow;
-  if (source.value.is_null())
-    return reset_variable(index, variable.kind, is_row ? variable.columns : nullptr);
+  if (source.value.is_null()) {
+    TRY(check_nullable(index));
+    return declare_variable(index, {is_row ? variable.row_type : TypeId::kRecord});
+  }
   if (!is_row && !is_record_type(source.type.id)) {
     return make_error(ErrorCode::kFeatureNotSupported,
                       "input of anonymous composite types is not supported");
@@ -184,7 +236,7 @@ Result<void> Variables::assign_value(const Target& target, const TypedValue& sou
   const Target& selected = select_target(target);
   TRY(check_assignable(program_, selected));
   const auto& [index, field_name, subfield_name, outer_target, is_constant] = selected;
-  const Variable& variable = variables_[index];
+  const Variable& variable = get_variable(index);
   const bool is_scalar = variable.kind == Variable::Kind::kScalar;
   if (field_name.empty())
     return is_scalar ? store_value(index, 0, source) : assign_record(index, source);
@@ -214,20 +266,20 @@ Result<void> Variables::assign_element(const Target& target, const Value& subscr
   const Target& selected = select_target(target);
   TRY(check_assignable(program_, selected));
   const VariableIndex index = selected.variable;
-  const auto [array, type] = TRY(get_value(index));
-  if (!selected.field_name.empty() || !is_array_type(type.id) ||
-      (!subscript.is_null() && subscript.get_integer() < 1)) {
-    return make_error(ErrorCode::kFeatureNotSupported,
-                      "only an array element with a positive subscript can be assigned");
-  }
-  if (subscript.is_null())
+  const auto [array, type, columns] = TRY(get_value(index));
+  if (!selected.field_name.empty() || !is_array_type(type.id)) return make_element_error();
+  const Value& number = subscript;
+  if (number.is_null())
     return make_error(ErrorCode::kNullValueNotAllowed, "the subscript of an assignment is NULL");
-  const auto count = static_cast<std::size_t>(subscript.get_integer());
+  const int lower_bound = program_.is_trigger_argument_array(index) ? 0 : 1;
+  if (number.get_integer() < lower_bound) return make_element_error();
+  const auto count = static_cast<std::size_t>(number.get_integer() - lower_bound + 1);
   std::vector<Value> elements;
   if (!array.is_null()) elements.assign(array.get_array().begin(), array.get_array().end());
   if (elements.empty() && count > 1) {
     return make_error(ErrorCode::kFeatureNotSupported,
-                      "an array that starts at subscript {} is not supported", count);
+                      "an array that starts at subscript {} is not supported",
+                      number.get_integer());
   }
   TRY(check_array_size(count));
   TRY(check_value_size(count * sizeof(Value)));
@@ -256,10 +308,18 @@ Result<void> Variables::assign_row(std::span<const Target> targets, const Column
     return make_error(ErrorCode::kFeatureNotSupported,
                       "assigning a row to a variable of a domain is not supported");
   }
-  if (variable.kind == Variable::Kind::kRecord)
-    TRY(reset_variable(first.variable, variable.kind, columns));
-  for (std::size_t index = 0; index < variable.values.size(); ++index) {
-    TRY(store_value(first.variable, index, get_field(index)));
+  // A failed conversion leaves the variable unchanged.
+  const bool is_row = variable.kind == Variable::Kind::kRow;
+  const TypeId type = is_row ? variable.row_type : TypeId::kRecord;
+  const Columns fields = is_row ? TRY(get_columns({type})) : columns;
+  absl::InlinedVector<Value, kInlineFieldCount> values;
+  for (const ResultColumn& field : *fields) {
+    values.push_back(TRY(convert_value(get_field(values.size()), field.type)));
+  }
+  TRY(reset_variable(first.variable, variable.kind, fields));
+  set_row_type(first.variable, type);
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    TRY(store_value(first.variable, index, {std::move(values[index]), (*fields)[index].type}));
   }
   return {};
 }
@@ -268,12 +328,7 @@ Result<void> Variables::store_value(VariableIndex index, std::size_t field_index
                                     const TypedValue& source) {
   Variable& variable = variables_[index];
   Value value = TRY(convert_value(source, (*variable.columns)[field_index].type));
-  if (const Declaration& declaration = program_.variables[index];
-      value.is_null() && declaration.is_not_null && variable.kind == Variable::Kind::kScalar) {
-    return make_error(ErrorCode::kNullValueNotAllowed,
-                      R"(variable "{}" is declared NOT NULL, but its value is NULL)",
-                      declaration.name);
-  }
+  if (value.is_null() && variable.kind == Variable::Kind::kScalar) TRY(check_nullable(index));
   Value& old_value = variable.values[field_index];
   TRY(memory_->add_value(value));
   memory_->release_value(old_value);

@@ -21,6 +21,8 @@ using Columns = std::shared_ptr<const std::vector<ResultColumn>>;
 struct TypedValue {
   Value value;
   Type type;
+  // Set for the value of a record variable, because a Value has no typmod or domain of a field.
+  Columns columns{};
 };
 
 // Returns a record of type whose fields are row.
@@ -36,7 +38,10 @@ struct Variable {
   // One for a scalar. Null before the declaration, and for an unassigned record.
   Columns columns;
   std::vector<Value> values;
+  // The composite type of a kRow, or of the value that a kRecord holds.
   TypeId row_type = TypeId::kRecord;
+  // With such a type, the catalog whose definition of it columns follows.
+  std::shared_ptr<const Catalog> catalog;
   // A kRow is NULL as a whole.
   bool is_null_row = false;
 
@@ -83,8 +88,12 @@ class Variables {
   // The result is valid for the current catalog and search path.
   std::shared_ptr<TypeCache> get_type_cache();
 
-  [[nodiscard]] const Variable& get_variable(VariableIndex index) const {
-    return variables_[index];
+  // The fields of a row are those that its table has now.
+  const Variable& get_variable(VariableIndex index) {
+    Variable& variable = variables_[index];
+    if (variable.catalog && variable.catalog != context_.get_catalog()) [[unlikely]]
+      update_fields(variable);
+    return variable;
   }
 
   // Makes the variable NULL.
@@ -92,7 +101,7 @@ class Variables {
   // Declares the variable with the type of value, and assigns that.
   Result<void> define_variable(VariableIndex index, const TypedValue& value);
   // Returns the whole variable.
-  [[nodiscard]] Result<TypedValue> get_value(VariableIndex index) const;
+  Result<TypedValue> get_value(VariableIndex index);
 
   Result<Columns> get_columns(Type type);
   // Requires a record that is not NULL.
@@ -112,6 +121,9 @@ class Variables {
   Result<Value> convert_value(const TypedValue& source, Type type);
 
  private:
+  void update_fields(Variable& variable);
+  void set_row_type(VariableIndex index, TypeId type);
+  [[nodiscard]] Result<void> check_nullable(VariableIndex index) const;
   Result<void> assign_record(VariableIndex index, const TypedValue& source);
   [[nodiscard]] const Target& select_target(const Target& target) const;
   // Returns record with source in the field called name.

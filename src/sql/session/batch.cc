@@ -90,7 +90,8 @@ Result<void> Batch::plan_unprepared_query(Portal& portal) {
 }
 
 void Batch::start_statement_timer() {
-  if (is_reexecuting_ || std::exchange(has_started_timer_, true)) return;
+  if (statement_index_ < timed_statement_count_) return;
+  timed_statement_count_ = statement_index_ + 1;
   session_.timer.start(session_.context.settings.get_values().statement_timeout);
 }
 
@@ -187,20 +188,35 @@ Result<void> Batch::execute_one_shot(std::size_t begin, std::size_t end) {
   bool has_failed_step = false;
   bool has_executed = false;
 
-  // The timeout also covers the wait for a first execution, and is not restarted by later ones.
+  // The timeout also covers the wait for a first execution, and is not restarted after a loss.
   start_statement_timer();
   sink.begin_withholding();
   TransactionState& state = session_.context.transaction_state;
   state.may_become_interactive = true;
   // The statements of a discarded execution do not precede those of the next one.
-  const auto restore_statement_flags = [&state, has_statement = state.has_statement,
+  const std::size_t first_index = statement_index_;
+  const auto restore_statement_flags = [&, has_statement = state.has_statement,
                                         has_other_statement = state.has_other_statement] {
     state.has_statement = has_statement;
     state.has_other_statement = has_other_statement;
+    statement_index_ = first_index;
+  };
+  // A restart for a lock, or for the first turns of rows, is no loss. Their number is limited.
+  bool may_wait_for_turns = session_.context.settings.get_values().waits_on_conflict;
+  auto lock_restart_count = state.lock_restart_count;
+  const auto renew_timeouts = [&] {
+    const bool is_restart =
+        std::exchange(lock_restart_count, state.lock_restart_count) != state.lock_restart_count ||
+        std::exchange(may_wait_for_turns, false);
+    if (is_restart && timed_statement_count_ > first_index + 1)
+      timed_statement_count_ = first_index;
   };
   Result<void> result = session_.transactions.run_one_shot([&] {
     is_reexecuting_ = std::exchange(has_executed, true);
-    if (is_reexecuting_) session_.undo_log.discard_requests();
+    if (is_reexecuting_) {
+      session_.undo_log.discard_requests();
+      renew_timeouts();
+    }
     restore_statement_flags();
     Result<void> steps_result = execute_steps(begin, end);
     has_failed_step = !steps_result;

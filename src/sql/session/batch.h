@@ -44,7 +44,7 @@ class Batch {
   Result<void> plan_unprepared_query(Portal& portal);
 
   // The statement timeout covers the steps up to the one that executes the statement.
-  void restart_timer_at_next_step() { has_started_timer_ = false; }
+  void restart_timer_at_next_step() { ++statement_index_; }
 
   Result<void> start_portal(Portal& portal);
 
@@ -84,7 +84,9 @@ class Batch {
   bool ends_transaction_;
   bool is_standalone_ = false;
   bool is_reexecuting_ = false;
-  bool has_started_timer_ = false;
+  std::size_t statement_index_ = 0;
+  // The timer has been started for this many statements. A re-execution does not repeat that.
+  std::size_t timed_statement_count_ = 0;
   bool has_further_query_ = false;
   // Set during inspect_plans.
   bool inspects_plans_ = false;

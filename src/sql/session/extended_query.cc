@@ -75,7 +75,7 @@ class ExtendedQuery final : public Batch {
     std::ignore = [&]() -> Result<void> {
       return session_.statements.add_statement(
           parse->statement_name,
-          TRY(PreparedStatement::create(TRY(parse_statement(*parse)), context_)));
+          TRY(PreparedStatement::create(TRY(parse_statement(*parse)), context_)), parse->sql);
     }();
   }
 
@@ -331,7 +331,8 @@ class ExtendedQuery final : public Batch {
     std::shared_ptr<PreparedStatement> statement =
         TRY(session_.executor.prepare_statement(TRY(parse_statement(request))));
     record_described_relations(context_, *statement);
-    return session_.statements.add_statement(request.statement_name, std::move(statement));
+    return session_.statements.add_statement(request.statement_name, std::move(statement),
+                                             request.sql);
   }
 
   Result<void> bind_parameters(const BindRequest& request, std::span<const Type> types,

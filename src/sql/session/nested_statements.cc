@@ -373,6 +373,9 @@ Result<std::optional<Error>> NestedStatementExecutor::run_subtransaction(
   const auto leave_scope = enter_atomic_scope();
   if (get_nested_access() == TableAccess::kRead) {
     const Settings::Snapshot settings = context_.settings.get_snapshot();
+    const SessionLocks* const old_locks = context_.find_locks();
+    const std::size_t lock_count =
+        old_locks == nullptr ? 0 : old_locks->get_transaction_lock_count();
     Result<void> result = body();
     if (result) return std::nullopt;
     const ErrorCode code = result.error()->code;
@@ -380,6 +383,7 @@ Result<std::optional<Error>> NestedStatementExecutor::run_subtransaction(
         (context_.statement->probes_routines && code == ErrorCode::kFeatureNotSupported))
       return Failure(std::move(result.error()));
     context_.settings.roll_back_to(settings);
+    if (SessionLocks* locks = context_.find_locks()) locks->roll_back_to(lock_count);
     return std::optional(std::move(result.error()));
   }
   const std::size_t savepoint_index = TRY(transactions_.create_savepoint(""));

@@ -134,7 +134,10 @@ const EvaluationContext& Session::get_evaluation_context() const {
 }
 
 std::optional<IdleTimeout> Session::get_idle_timeout() const {
-  const SettingValues& values = state_->context.settings.get_values();
+  // PostgreSQL undoes a SET at the error, and not only at the ROLLBACK.
+  const SettingValues& values = get_transaction_status() == TransactionStatus::kFailed
+                                    ? state_->undo_log.get_rollback_settings()
+                                    : state_->context.settings.get_values();
   const bool is_idle = get_transaction_status() == TransactionStatus::kIdle;
   const Duration duration =
       is_idle ? values.idle_session_timeout : values.idle_in_transaction_timeout;

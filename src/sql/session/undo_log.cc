@@ -293,6 +293,11 @@ void UndoLog::forget_savepoint(std::size_t savepoint_index) {
   truncate_savepoints(savepoint_index - 1);
 }
 
+const SettingValues& UndoLog::get_rollback_settings() const {
+  if (marks_.size() == 1) return parts_.context.settings.get_committed_values();
+  return *std::get<SettingEntry>(marks_.back().entries).settings.current;
+}
+
 void UndoLog::release_recent_locks() {
   std::get<LockEntry>(marks_.back().entries).roll_back(parts_);
 }

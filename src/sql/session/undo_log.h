@@ -36,6 +36,8 @@ class UndoLog {
   Result<void> release_savepoint(std::size_t savepoint_index);
   // The same for one that only the server has used, which leaves the access mode as it is.
   void forget_savepoint(std::size_t savepoint_index);
+  // Returns those of the last savepoint, or else of the start of the transaction.
+  [[nodiscard]] const SettingValues& get_rollback_settings() const;
   // Releases the locks that the transaction has acquired since its last savepoint.
   void release_recent_locks();
   // Call if the transaction, which has written nothing, has a new Transaction or committed catalog.

@@ -276,7 +276,8 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::Prepare& statem
       std::make_shared<ParsedStatement>(portal.statement->get_parsed().get_source(),
                                         ast::Statement{statement.query}, std::move(types));
   const std::shared_ptr<PreparedStatement> prepared = TRY(prepare_statement(std::move(parsed)));
-  TRY(statements_.add_statement(statement.name, prepared));
+  const ParsedStatement& command = portal.statement->get_parsed();
+  TRY(statements_.add_statement(statement.name, prepared, command.get_text()));
   record_described_relations(context_, *prepared);
   if (runs_as_definer(context_)) {
     std::erase_if(definer_statements_, [](const auto& entry) { return entry.second.expired(); });
@@ -338,7 +339,7 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::Deallocate& sta
 }
 
 Result<CommandTag> StatementExecutor::execute_utility(const ast::Discard& statement,
-                                                      Portal& /*portal*/) {
+                                                      Portal& portal) {
   switch (statement.kind) {
     case ast::Discard::Kind::kPlans:
       return CommandTag{"DISCARD PLANS"};
@@ -377,6 +378,9 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::Discard& statem
       transactions_.discard_temporary_objects();
     }
   }
+  // PostgreSQL commits here, so the next statement of a pipeline is the first of a transaction.
+  if (portal.commits_at_sync && !transactions_.has_snapshot())
+    context_.transaction_state.has_statement = false;
   return CommandTag{"DISCARD ALL"};
 }
 

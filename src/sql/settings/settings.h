@@ -61,6 +61,7 @@ class Settings {
       std::string_view name, std::optional<std::string_view> text) const;
 
   [[nodiscard]] const SettingValues& get_values() const { return *state_.current; }
+  [[nodiscard]] const SettingValues& get_committed_values() const { return *committed_; }
   [[nodiscard]] IsolationLevel get_isolation() const {
     return state_.current->isolation.value_or(committed_->default_isolation);
   }

@@ -320,7 +320,7 @@ void add_pg_roles(SystemObjects& objects) {
 
 void add_pg_get_keywords(SystemObjects& objects) {
   add_virtual_table<Keyword>(
-      objects, {12204, std::string(kKeywordsViewName)},
+      objects, {12208, std::string(kKeywordsViewName)},
       [](const StatementContext& /*context*/) { return list_keywords(); },
       {{"word", kText, &Keyword::word},
        {"catcode", kChar, [](const Keyword& keyword) { return keyword.category.code; }},
@@ -347,7 +347,7 @@ void add_extension_tables(SystemObjects& objects) {
        {"extconfig", *find_array_type(kOid), kNull},
        {"extcondition", kTextArray, kNull}});
   add_virtual_table<AvailableExtension>(
-      objects, {12206, "pg_available_extensions"},
+      objects, {12209, "pg_available_extensions"},
       [](const StatementContext& /*context*/) {
         return std::vector(kAvailableExtensions.begin(), kAvailableExtensions.end());
       },

@@ -41,15 +41,21 @@ struct TracedQuery {
   BindingTrace trace;
 };
 
-// If view is null, sql is bound as the query of a new view, which sees all current columns.
 Result<TracedQuery> trace_view_query(StatementContext& context, std::string_view sql,
                                      const ViewSchema* view) {
   TracedQuery query;
   const ast::QueryPointer syntax = TRY(parse_query(sql));
-  const ViewSchema new_view;
-  if (view == nullptr) view = &new_view;
   query.columns = TRY(bind_statement(*syntax, context, {}, &query.trace, view)).columns;
   return query;
+}
+
+// Returns whether sql, as the query of a new view that sees all current columns, uses those of
+// trace. A dump gives the new view the syntax version of view.
+bool has_same_columns(StatementContext& context, std::string_view sql, const ViewSchema& view,
+                      const BindingTrace& trace) {
+  const ViewSchema new_view{.syntax_version = view.syntax_version};
+  const Result<TracedQuery> current = trace_view_query(context, sql, &new_view);
+  return current && current->trace.used_slots == trace.used_slots;
 }
 
 // Returns, by position, the replacements that turn each relation which has gained columns since the
@@ -88,8 +94,10 @@ Result<std::string> hide_new_columns(StatementContext& context, const ViewSchema
     replacements.insert(trace.column_references.begin(), trace.column_references.end());
   }
   std::string new_sql = replace_column_references(sql, replacements);
-  if (trace_view_query(context, new_sql, nullptr)) return new_sql;
-  // GROUP BY cannot rely on the primary key of a table that a subquery has replaced.
+  const Result<TracedQuery> replaced = trace_view_query(context, new_sql, &view);
+  if (replaced && has_same_columns(context, new_sql, view, replaced->trace)) return new_sql;
+  // GROUP BY cannot rely on the primary key of a table that a subquery has replaced, and no
+  // subquery replaces a function.
   return make_error(
       ErrorCode::kFeatureNotSupported,
       R"(dumping view "{}", whose meaning a new column would change, is not supported: recreate it)",
@@ -183,8 +191,7 @@ Result<std::string> format_view_query(StatementContext& context, const ViewSchem
   query = TRY(trace_view_query(context, sql, &view));
 
   const auto has_same_meaning = [&](std::string_view text) {
-    const Result<TracedQuery> current = trace_view_query(context, text, nullptr);
-    return current && current->trace.used_slots == query.trace.used_slots;
+    return has_same_columns(context, text, view, query.trace);
   };
   if (!has_same_meaning(sql)) {
     std::set<int> positions;

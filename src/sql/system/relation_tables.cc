@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/binder/view_upgrade.h"
 #include "sql/catalog/column_collation.h"
 #include "sql/catalog/object_names.h"
 #include "sql/catalog/partitions.h"
@@ -49,6 +50,18 @@ std::size_t count_attributes(const RelationEntry& relation) {
   if (relation.index != nullptr)
     return relation.index->columns.size() + relation.index->included_columns.size();
   return relation.table != nullptr ? relation.table->next_column_id : relation.columns.size();
+}
+
+// pg_dump repeats them in CREATE VIEW.
+Result<Value> list_view_options(StatementContext& context, std::span<const Value> arguments) {
+  const auto* view =
+      context.catalog->find_object<ViewSchema>(static_cast<ObjectId>(arguments[0].get_integer()));
+  if (view == nullptr || view->syntax_version == kCurrentSyntaxVersion ||
+      !depends_on_syntax_version(context, *view)) {
+    return Value();
+  }
+  return Value::from_array(
+      {Value::from_string(fmt::format("syntax_version={}", view->syntax_version))});
 }
 
 void add_pg_class(SystemObjects& objects) {
@@ -107,7 +120,13 @@ void add_pg_class(SystemObjects& objects) {
         }},
        {"reloptions", kTextArray, kNull},
        {"relpartbound", kText, find_partition_bound}},
-      {{"relpages", "quorate_page_count"}, {"reltuples", "quorate_row_count"}});
+      {{"relpages", "quorate_page_count"},
+       {"reltuples", "quorate_row_count"},
+       {"reloptions", "quorate_view_options"}});
+  objects.add_function({.name = "quorate_view_options",
+                        .argument_types = {{kRegclass}},
+                        .result_type = {kTextArray},
+                        .evaluate = list_view_options});
 }
 
 char get_identity_code(const ColumnEntry& entry) {

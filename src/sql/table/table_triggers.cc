@@ -54,6 +54,17 @@ Result<void> TableTriggers::begin_statement(StatementContext& context) {
   return fire_for_statement(context, /*is_before=*/true);
 }
 
+void TableTriggers::end_statement(StatementContext& context) const {
+  if (triggers_.empty()) return;
+  TriggerQueue& queue = open_queue(context);
+  const auto change = std::ranges::find_if(queue.changes, [&](const TriggerQueue::Change& other) {
+    return other.table == table_ && other.event == event_;
+  });
+  if (change == queue.changes.end()) return;
+  change->end_index = queue.get_call_count();
+  std::rotate(change, std::next(change), queue.changes.end());
+}
+
 Result<Value> TableTriggers::fire_before_row(StatementContext& context, const Value& old_row,
                                              Value new_row) {
   TriggerCall call{

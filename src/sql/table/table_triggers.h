@@ -29,6 +29,8 @@ class TableTriggers {
   // Fires the BEFORE STATEMENT triggers and records the change in TriggerQueue::changes, unless the
   // current statement or one of its referential actions has done so.
   Result<void> begin_statement(StatementContext& context);
+  // Makes the AFTER STATEMENT triggers follow those that are queued by now.
+  void end_statement(StatementContext& context) const;
 
   // Here and below, the rows are as in TriggerCall. Returns the row that the last BEFORE trigger
   // has returned, which is NULL if the change is to be skipped.

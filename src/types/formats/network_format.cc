@@ -1,5 +1,7 @@
 #include "types/formats/network_format.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <arpa/inet.h>
 
 #include <algorithm>
@@ -28,9 +30,30 @@ std::string parse_ipv4_bytes(std::string_view text) {
   return scanner.is_at_end() ? bytes : "";
 }
 
+// A last single digit is the high half of its byte.
+std::string parse_hexadecimal_bytes(std::string_view digits) {
+  if (digits.size() > 2 * kIpv4Bytes || !std::ranges::all_of(digits, absl::ascii_isxdigit))
+    return {};
+  return absl::HexStringToBytes(std::string(digits) + (digits.size() % 2 == 0 ? "" : "0"));
+}
+
+// An embedded IPv4 address can lack its last bytes.
 std::string parse_ipv6_bytes(std::string_view text) {
+  std::string address(text);
+  for (auto dot_count = std::ranges::count(text, '.'); dot_count > 0 && dot_count < 3;
+       ++dot_count) {
+    address += ".0";
+  }
   std::string bytes(kIpv6Bytes, '\0');
-  return inet_pton(AF_INET6, std::string(text).c_str(), bytes.data()) == 1 ? bytes : "";
+  return inet_pton(AF_INET6, address.c_str(), bytes.data()) == 1 ? bytes : "";
+}
+
+std::string parse_address_bytes(TypeId type, std::string_view text) {
+  if (text.find(':') != std::string_view::npos) return parse_ipv6_bytes(text);
+  if (type == TypeId::kCidr && (text.starts_with("0x") || text.starts_with("0X")))
+    return parse_hexadecimal_bytes(text.substr(2));
+  if (type == TypeId::kInet && text.ends_with('.')) text.remove_suffix(1);
+  return parse_ipv4_bytes(text);
 }
 
 // A cidr without a prefix length has that of its address class, or that of the bytes it was given.
@@ -87,10 +110,7 @@ std::string NetworkAddress::format_with_prefix() const {
 
 Result<std::string> parse_network(TypeId type, std::string_view text) {
   const std::size_t slash = text.find('/');
-  const std::string_view host = text.substr(0, slash);
-  NetworkAddress address{.bytes = host.find(':') == std::string_view::npos
-                                      ? parse_ipv4_bytes(host)
-                                      : parse_ipv6_bytes(host)};
+  NetworkAddress address{.bytes = parse_address_bytes(type, text.substr(0, slash))};
   const std::size_t given_size = address.bytes.size();
   if (given_size == 0) return make_syntax_error(type, text);
   const std::size_t size = std::max(given_size, kIpv4Bytes);

@@ -26,7 +26,12 @@ constexpr std::int64_t kDefaultBcryptCost = 6;
 constexpr std::int64_t kMaxBcryptCost = 16;
 
 Result<const EVP_MD*> resolve_algorithm(string_view name) {
-  const std::string lower_name = convert_to_lower(name);
+  std::string lower_name = convert_to_lower(name);
+  // These are OpenSSL's other spellings of the same algorithms.
+  if (lower_name.starts_with("sha2-") && lower_name != "sha2-1")
+    lower_name.erase(3, 2);
+  else if (lower_name.starts_with("sha-"))
+    lower_name.erase(3, 1);
   for (const char* candidate : {"md5", "sha1", "sha224", "sha256", "sha384", "sha512"}) {
     if (lower_name == candidate) return EVP_get_digestbyname(candidate);
   }
@@ -76,6 +81,7 @@ Failure make_password_algorithm_error() {
 Result<std::string> generate_salt(string_view name, std::optional<std::int64_t> given_cost) {
   const std::string algorithm = convert_to_lower(name);
   if (algorithm != "bf" && algorithm != "md5") return make_password_algorithm_error();
+  if (given_cost == 0) given_cost.reset();
   const std::int64_t cost = algorithm == "bf" ? given_cost.value_or(kDefaultBcryptCost) : 0;
   if (algorithm == "bf") TRY(check_bcrypt_cost(cost));
   const std::string prefix(algorithm == "bf" ? kBcryptPrefix : kMd5Prefix);
@@ -94,6 +100,16 @@ Result<std::string> hash_password(string_view password, string_view salt) {
   if (!is_bcrypt && !salt.starts_with(kMd5Prefix)) return make_password_algorithm_error();
   if (is_bcrypt)
     TRY(check_bcrypt_cost(parse_number<int>(salt.substr(kBcryptPrefix.size(), 2)).value_or(0)));
+  // PostgreSQL ignores what follows the salt, but libcrypt checks its characters too.
+  constexpr std::size_t kBcryptSettingBytes = 29;
+  constexpr std::size_t kMd5SettingBytes = 11;
+  salt = salt.substr(0, is_bcrypt ? kBcryptSettingBytes
+                                  : std::min(kMd5SettingBytes, salt.find('$', kMd5Prefix.size())));
+  if (!is_bcrypt && crypt_checksalt(std::string(salt).c_str()) == CRYPT_SALT_INVALID) {
+    return make_error(
+        ErrorCode::kFeatureNotSupported,
+        "an md5 salt with a space, one of !*:;\\ or a non-ASCII character is not supported");
+  }
   const auto state = std::make_unique<crypt_data>();
   const char* hash = nullptr;
   call_in_background_if(is_bcrypt, [&] {

@@ -68,3 +68,7 @@ CREATE VIEW valid_tariffs AS SELECT first_day,
   '0044-03-15 12:00 BC' BETWEEN first_day AND expires_at AS has_era,
   'infinity' BETWEEN first_day AND expires_at AS is_infinite FROM tariffs;
 SELECT * FROM valid_tariffs ORDER BY first_day;
+
+-- A default has a digit before its point.
+CREATE TABLE discounts (rate numeric DEFAULT .5);
+SELECT column_default FROM information_schema.columns WHERE table_name = 'discounts';
