@@ -23,6 +23,11 @@ witness outside the cluster could tell them apart.
 The part that has evidence is handled: a node with the current cluster file or `generations` refuses the
 removed nodes, and commands now refuse an old file (ADMIN-19).
 
+A second reader checked the argument, and found no gap. The images predate the removal, so nothing that `remove-node` writes is on
+them. An age limit on disks would refuse a cluster that was merely stopped for as long, and would make safety depend on clocks. The same
+argument covers an undeclared rollback: three copies beside three discarded disks are exactly three rolled-back replicas, which must
+catch up (`tests/known_issues/undeclared_rollback_revives_discarded_commit.py`).
+
 ## Cost
 
 None.

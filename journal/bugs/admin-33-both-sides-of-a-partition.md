@@ -30,6 +30,12 @@ disks with `--without` was rejected: starting the excluded nodes empty on that s
 Once the partition of `move-node` ends, both sides refuse reads. The damage is confined: the disks of two such clusters are never merged, also by a later `force-restart`
 (ADMIN-5, ADMIN-6).
 
+A second reader checked the argument, and found no gap. Any rule without a witness is a family of sets of survivors that may
+continue, and it is safe only if every two of them intersect. DUR9 admits {a1, a2, b1} and {b2, c1, c2}, which are disjoint, so no
+weights or tie-break can help. OPS8 admits any single disk. A lease does not help either: each side would have to renew it
+without the other. The command's host is no witness, because each side has its own. Only a third party that both sides
+must reach, such as the backup repository, could decide, and the design has no external coordinator.
+
 ## Cost
 
 None.

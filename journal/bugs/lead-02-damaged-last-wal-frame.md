@@ -26,7 +26,8 @@ so that its first frame with records is checked in the same way. A file whose fi
 overwritten counts as a loss too.
 
 A disk that returns exactly an earlier state, or loses its whole newest WAL file, is rolled back and not
-damaged. No format can detect that.
+damaged. No format can detect the first. A second durable file for each WAL file could show the second, at the cost of a directory sync
+before a commit; that was not built (`tests/known_issues/lost_newest_wal_files_hide_commit.py`).
 
 ## Cost
 

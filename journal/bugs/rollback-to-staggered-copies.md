@@ -36,8 +36,8 @@ An epoch in each dependency was rejected, because it changes the format.
 
 ## Still open
 
-From reading the code, not reproduced: a dependency passes if the shorter log has an unchosen entry of an earlier epoch at its index, or if
-only a retired node (M8) holds the dependent entry and starts late.
+From reading the code, not reproduced: a dependency passes if only a retired node (M8) holds the dependent entry and starts late.
+Dependencies [have since got their epochs](staggered-copies-revive-aborted-commit.md).
 
 ## Test
 

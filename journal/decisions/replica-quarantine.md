@@ -40,7 +40,7 @@ count of holders stays, because without it one discarded disk would divert copie
 ## Limits
 
 - Copies that [rejoin a discarded history](../../docs/recovery.md#without-the-declaration) delete their snapshots once a writer runs in it.
-- A replica counts as recovered before the background scan has read its pages, so unnoticed damage to the same page on every new replica passes.
+- A deletion [also waits for a scan](../bugs/quarantine-deletes-last-intact-page.md) of every segment.
 
 ## Test
 

@@ -9,6 +9,8 @@
 //   array, aggregate       elements or fields in declaration order
 //   optional               bool, value if present
 //   variant                alternative index, value
+//
+// A stored record that has gained an optional field defines encode_fields and decode_fields.
 
 #include <array>
 #include <boost/mp11/algorithm.hpp>
@@ -66,6 +68,8 @@ class Encoder {
       write_integer(value);
     } else if constexpr (std::derived_from<T, WideInteger>) {
       write_wide_integer(value);
+    } else if constexpr (requires { value.encode_fields(*this); }) {
+      value.encode_fields(*this);
     } else if constexpr (ByteString<T>) {
       write_integer(value.size());
       write_bytes(value);
@@ -152,6 +156,8 @@ class Decoder {
       return read_integer(value);
     } else if constexpr (std::derived_from<T, WideInteger>) {
       return read_wide_integer(value);
+    } else if constexpr (requires { value.decode_fields(*this); }) {
+      return value.decode_fields(*this);
     } else if constexpr (ByteString<T>) {
       std::size_t size = 0;
       if (!read_size(size)) return false;

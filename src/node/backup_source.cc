@@ -47,6 +47,12 @@ HistoryMatch match_history(const CommitLog& log, const EntryHeader& entry) {
   return is_chosen || index == 0 ? HistoryMatch::kSame : HistoryMatch::kUnknown;
 }
 
+// A repository holds only chosen entries, so its format needs no dependency epochs.
+EntryHeader make_archived_header(EntryHeader header) {
+  header.dependency_epochs = {};
+  return header;
+}
+
 }  // namespace
 
 void BackupSource::start() {
@@ -123,10 +129,11 @@ Result<BackupReply> BackupSource::create_reply(const DescribeVolumeRequest& requ
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     const CommitLog* const log = find_confirmed_log(node_, slot);
     if (log == nullptr) continue;
-    description.logs.at(slot) = {.base_index = log->get_base().position.index,
-                                 .last_chosen = log->get_header(log->get_chosen().index),
-                                 .last_durable = durable_positions.at(slot),
-                                 .match = match_history(*log, request.known_entries.at(slot))};
+    description.logs.at(slot) = {
+        .base_index = log->get_base().position.index,
+        .last_chosen = make_archived_header(log->get_header(log->get_chosen().index)),
+        .last_durable = durable_positions.at(slot),
+        .match = match_history(*log, request.known_entries.at(slot))};
   }
   return description;
 }
@@ -147,6 +154,9 @@ Result<BackupReply> BackupSource::create_reply(const ReadLogsRequest& request) {
     }
     byte_count += log->measure_entries(previous->position.index, kEntryBytesPerLog, false);
     entries.at(slot) = log->read_entries(previous->position.index, kEntryBytesPerLog, false);
+    for (LogEntry& entry : entries.at(slot)) {
+      entry.header = make_archived_header(std::move(entry.header));
+    }
   }
   return entries;
 }

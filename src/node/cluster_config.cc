@@ -157,6 +157,10 @@ Result<void> check_transport_security(const ClusterConfig& config, const SocketA
                     format_socket_address(address));
 }
 
+std::uint32_t compute_secret_fingerprint(const ClusterConfig& config) {
+  return compute_checksum(compute_hmac_sha256(config.secret, "forced restart")) | 1U;
+}
+
 Topology get_topology(const ClusterConfig& config) {
   Topology topology{.segment_count = config.segment_count};
   for (const NodeConfig& node : config.nodes) {

@@ -93,6 +93,8 @@ Result<void> validate_cluster_config(const ClusterConfig& config);
 Result<void> check_transport_security(const ClusterConfig& config, const SocketAddress& address);
 
 [[nodiscard]] Topology get_topology(const ClusterConfig& config);
+// Returns a hash of the secret that may be stored. It is never zero.
+[[nodiscard]] std::uint32_t compute_secret_fingerprint(const ClusterConfig& config);
 
 // Covers what never changes in a volume.
 [[nodiscard]] std::uint32_t compute_fingerprint(const ClusterConfig& config);

@@ -91,7 +91,7 @@ struct ControlRequest {
   // For a storage node.
   bool describes_disk = false;
   // See LogSummary::last_closed_header.
-  Snapshot available_entries;
+  LogPositions available_entries;
   // See StorageNode::suspend_appends.
   bool suspends_appends = false;
   std::optional<ForcedRestartPlan> forced_restart;

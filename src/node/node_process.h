@@ -69,7 +69,7 @@ class NodeService {
 
   // See StorageNode.
   [[nodiscard]] virtual std::optional<DiskSummary> get_disk_summary(
-      const Snapshot& /*available*/) const {
+      const LogPositions& /*available*/) const {
     return std::nullopt;
   }
   virtual void suspend_appends() {}

@@ -21,6 +21,7 @@ constexpr std::uintmax_t kDefaultReservePercent = 15;
 StorageOptions get_storage_options(const NodeEnvironment& environment) {
   StorageOptions options{
       .creates_volume = environment.data_directory->is_new_volume(),
+      .secret_fingerprint = compute_secret_fingerprint(environment.config),
       .has_unverified_pages = environment.data_directory->has_unverified_pages()};
   if (const std::optional<std::uint32_t> rate = environment.config.repair_mb_per_s) {
     options.copy_bytes_per_second = std::size_t{*rate} << 20U;
@@ -101,7 +102,8 @@ class StorageService final : public NodeService {
 
   [[nodiscard]] NodeReport get_report() const override {
     const StorageStatus status = node_.get_status();
-    NodeReport report{.is_ready = status.is_ready && status.has_quorum && !status.is_disk_stalled,
+    NodeReport report{.is_ready = status.is_ready && status.has_quorum && !status.is_disk_stalled &&
+                                  !status.is_lagging,
                       .metrics = {{"disk_stalled", status.is_disk_stalled ? 1U : 0U},
                                   {"log_bytes", status.log_bytes},
                                   {"cold_log_bytes", node_.get_logs().get_cold_logs().get_bytes()},
@@ -121,6 +123,10 @@ class StorageService final : public NodeService {
                                          : nullptr) {
       report.is_ready = false;
       report.detail = fmt::format("no direct link to {}", writer->info.name);
+    }
+    if (status.is_lagging) {
+      report.detail =
+          fmt::format("over {} s behind the other replicas", CatchUpMonitor::kMaxLag.count());
     }
     if (!status.has_quorum) report.detail = "fewer than 4 replicas of a log answer";
     if (!status.is_ready) report.detail = "catching up with the other replicas";
@@ -157,7 +163,7 @@ class StorageService final : public NodeService {
   }
 
   [[nodiscard]] std::optional<DiskSummary> get_disk_summary(
-      const Snapshot& available) const override {
+      const LogPositions& available) const override {
     return node_.get_disk_summary(available);
   }
   LogIndex count_cold_entries(EntryId previous) override {

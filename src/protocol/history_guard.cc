@@ -247,7 +247,7 @@ std::size_t HistoryGuard::count_holders(std::uint32_t history_id) const {
   });
 }
 
-// R6: one or two disks that were salvaged in another cluster change no node of this one, unless
+// R6: up to three disks that were salvaged in another cluster change no node of this one, unless
 // four of its disks are foreign or lost.
 void HistoryGuard::handle_forced_restarts(NodeId sender, const ForcedRestartNotice& notice) {
   const std::uint32_t history_id = compute_history_id(notice.list);
@@ -265,7 +265,8 @@ void HistoryGuard::handle_forced_restarts(NodeId sender, const ForcedRestartNoti
     const std::size_t empty_peer_count =
         std::ranges::count(std::views::values(peer_notices_), state, &PeerNotice::state);
     is_confirmed |= holder_count + empty_peer_count >= kMinCurrentDiskCount;
-  } else if (state == SenderState::kWithLogs && holder_count >= kMinCurrentDiskCount) {
+  } else if (state == SenderState::kWithLogs && holder_count >= kMinCurrentDiskCount &&
+             !notice.list.restarts.back().is_foreign(storage_->get_secret_fingerprint())) {
     const std::optional<LogPositions> held = get_held_positions();
     is_confirmed |= held && !find_fence_reason(notice.list, *held, /*erases_entries=*/false);
   }

@@ -60,6 +60,8 @@ class HistoryGuard {
     // Maintains LogHistory::matching_nodes. Requires one history for each slot.
     virtual void record_matching_entries(NodeId sender, const LogHistories& histories) = 0;
     [[nodiscard]] virtual bool has_active_log() const = 0;
+    // See ForcedRestart::is_foreign.
+    [[nodiscard]] virtual std::uint32_t get_secret_fingerprint() const = 0;
     // The guard has adopted further forced restarts.
     virtual void handle_forced_restart() = 0;
     // See ReplicaQuarantine::adopt_when_safe.

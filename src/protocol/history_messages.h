@@ -30,6 +30,12 @@ struct TickCountNotice {
   std::uint64_t tick_count = 0;
 };
 
+// The ids of release 0.4.0 and earlier have a secret_fingerprint of zero.
+inline std::uint64_t create_restart_id(std::uint32_t secret_fingerprint,
+                                       std::uint32_t random_number) {
+  return (std::uint64_t{secret_fingerprint} << 32U) | random_number;
+}
+
 // An operator's decision to continue the logs from last_positions (R5). Stored in the WAL.
 struct ForcedRestart {
   LogPositions last_positions;
@@ -39,8 +45,14 @@ struct ForcedRestart {
   MembershipVersion membership_version = 0;
   // The nodes that the restart does not wait for.
   std::vector<NodeId> excluded_nodes;
-  // Random. Tells apart two volumes that were salvaged from equal disks.
+  // See create_restart_id. Tells apart two volumes that were salvaged from equal disks.
   std::uint64_t id = 0;
+
+  // Returns whether a cluster with another secret has made this restart.
+  [[nodiscard]] bool is_foreign(std::uint32_t secret_fingerprint) const {
+    const std::uint64_t own_fingerprint = id >> 32U;
+    return own_fingerprint != 0 && own_fingerprint != secret_fingerprint;
+  }
 
   [[nodiscard]] bool discards_entry(Slot slot, LogPosition position) const {
     return position > last_positions.at(slot) && position.epoch < boundary_epoch;

@@ -41,14 +41,19 @@ std::size_t LegacyLogCheck::count_possible_holders(Slot slot, LogPosition positi
   std::size_t holder_count = 0;
   std::size_t lost_count = 0;
   std::set<NodeId> supporting_nodes;
+  // A copy of the cluster that has continued elsewhere shares the last commit, but in a later
+  // epoch.
+  const auto is_supporter = [&](NodeId peer) {
+    return placement.find_log_replica(slot, peer) && histories_.contains(peer) &&
+           get_last_epoch(histories_.at(peer).at(slot)) >= position.epoch;
+  };
   for (const auto& [node, logs] : histories_) {
     const LogHistory& log = logs.at(slot);
     if (may_hold_entry(log, position)) {
       ++holder_count;
       supporting_nodes.insert(node);
-      std::ranges::copy_if(
-          log.matching_nodes, std::inserter(supporting_nodes, supporting_nodes.end()),
-          [&](NodeId peer) { return placement.find_log_replica(slot, peer).has_value(); });
+      std::ranges::copy_if(log.matching_nodes,
+                           std::inserter(supporting_nodes, supporting_nodes.end()), is_supporter);
     } else if (log.is_lost) {
       ++lost_count;
       supporting_nodes.insert(node);

@@ -27,7 +27,7 @@ class LegacyLogCheck {
   [[nodiscard]] bool would_replace_chosen_entry(Slot slot, const LogHistory& log,
                                                 const LogHistory& other) const;
   // Counts the nodes that have the entry at position, have lost that log, or have a shorter WAL of
-  // a holder's cluster, which may have been truncated.
+  // a holder's cluster that has reached the entry's epoch, and may have been truncated.
   [[nodiscard]] std::size_t count_possible_holders(Slot slot, LogPosition position,
                                                    const Placement& placement) const;
 

@@ -102,6 +102,8 @@ enum class EntryKind : std::uint8_t {
   kCommit,
 };
 
+using LogEpochs = std::array<Epoch, kSlotCount>;
+
 // The default value stands for the entry before the first one.
 struct EntryHeader {
   LogPosition position;
@@ -116,7 +118,26 @@ struct EntryHeader {
   MembershipVersion membership_version = 0;
   // The trees whose definition this entry changes.
   std::vector<TreeId> altered_trees;
+  // The epoch of the last dependency in each log (E1). All are zero in an entry of release 0.4.0 or
+  // earlier, and in a backup.
+  LogEpochs dependency_epochs{};
+
+  [[nodiscard]] LogPosition get_dependency(Slot slot) const {
+    return {dependency_epochs.at(slot), dependencies[slot]};
+  }
+  // Returns whether logs that end at last_positions can contain every dependency.
+  [[nodiscard]] bool has_dependencies_within(const LogPositions& last_positions) const;
+
+  // Without dependency_epochs, the encoding is that of the earlier releases.
+  void encode_fields(Encoder& encoder) const;
+  [[nodiscard]] bool decode_fields(Decoder& decoder);
 };
+
+// Returns whether a log that ends at `last` can contain dependency, whose epoch may be unknown.
+// The index alone does not suffice, because a marker replaces an unchosen entry at the same index.
+[[nodiscard]] inline bool can_contain_dependency(LogPosition last, LogPosition dependency) {
+  return dependency.epoch == 0 ? last.index >= dependency.index : last.can_extend(dependency);
+}
 
 struct LogEntry {
   EntryHeader header;

@@ -87,12 +87,12 @@ void LogFetcher::send_request(Slot slot) {
   if (context_.get_time() - log.last_timeout > kRankResetDelay) log.rank = 0;
   log.is_request_open = true;
   const LogIndex received_index = consumer_.get_received(slot).index;
-  context_.send(ranking_.choose_replica(context_.get_placement().get_log_replicas(slot), log.rank),
-                FetchRequest{.slot = slot,
-                             .after_index = received_index,
-                             .skips_history = !consumer_.needs_history() && received_index == 0,
-                             .announced_bytes =
-                                 log.pacer.start_request(received_index, context_.get_time())});
+  context_.send(
+      ranking_.choose_replica(context_.get_placement().get_log_replicas(slot), log.rank),
+      FetchRequest{.slot = slot,
+                   .after_index = received_index,
+                   .skips_history = !consumer_.needs_history() && received_index == 0,
+                   .limits = log.pacer.start_request(received_index, context_.get_time())});
 }
 
 void LogFetcher::deliver_entry(Slot slot, LogEntry entry) {
@@ -137,6 +137,10 @@ void LogFetcher::handle(FetchReply reply) {
     deliver_entry(slot, std::move(entry));
   }
   const LogIndex received_index = consumer_.get_received(slot).index;
+  if (received_index > initial_index) {
+    log.pacer.record_progress(received_index - initial_index,
+                              std::max(reply.chosen_index, delivered_index), context_.get_time());
+  }
   if (received_index > initial_index ||
       (last_index > delivered_index && last_index <= received_index)) {
     PROBE("fetcher.received_entries");

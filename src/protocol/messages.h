@@ -216,11 +216,19 @@ struct SizeAnnouncement {
   std::size_t bytes = 0;
 };
 
+// How large a reply with log entries may be. See TransferPacer.
+struct TransferLimits {
+  // The reply ends at the entry that reaches this multiple of the replica's transfer_bytes.
+  std::uint8_t window_factor = 1;
+  // The requester expects an oversized reply of about this size.
+  std::size_t announced_bytes = 0;
+};
+
 // L5
 struct CopyLogRequest {
   Slot slot = 0;
   LogIndex after_index = 0;
-  std::size_t announced_bytes = 0;
+  TransferLimits limits;
 };
 
 // Holds either chosen entries only, or everything to the end of the sender's log.
@@ -271,8 +279,8 @@ struct RestartReply {
 // E1. A node sends it to every storage node while one of its log replicas is inactive.
 struct DependencyReport {
   bool requests_reply = false;
-  // Those of the last entries of the sender's logs.
-  Snapshot dependencies;
+  // Those of the last entries of the sender's logs. An epoch is zero if it is unknown.
+  LogPositions dependencies;
   // Per log, whether the sender is an active replica.
   std::array<bool, kSlotCount> is_active{};
   // As in RestartRequest.
@@ -327,7 +335,7 @@ struct FetchRequest {
   LogIndex after_index = 0;
   // The requester has no state to update, so the header of the last chosen entry suffices.
   bool skips_history = false;
-  std::size_t announced_bytes = 0;
+  TransferLimits limits;
 };
 
 struct FetchReply {
@@ -338,6 +346,8 @@ struct FetchReply {
   std::optional<SizeAnnouncement> announcement;
   // Set with skipped_through (E4).
   LogHistory history;
+  // The last entry that the sender knows to be chosen.
+  LogIndex chosen_index = 0;
 };
 
 // Answered once the replica's durable entries decide attempt, whether or not they are chosen.
@@ -537,10 +547,14 @@ struct MembershipNotice {
 // E7. Answered only by a storage node that has recovered and has a quorum.
 struct HealthRequest {
   Nonce nonce = 0;
+  // Set while the sender has a snapshot: the time since it created or loaded the last one.
+  std::optional<std::int64_t> snapshot_age_microseconds;
 };
 
 struct HealthReply {
   Nonce nonce = 0;
+  // Those of which the sender has read every page since the snapshot.
+  std::vector<SegmentId> verified_segments;
 };
 
 // Asks to become or remain a member.

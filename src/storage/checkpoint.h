@@ -54,6 +54,17 @@ struct SegmentGap {
   bool operator==(const SegmentGap&) const = default;
 };
 
+// How far an unfinished copy of a segment has come (T2). Stored with a checkpoint.
+struct CopyProgress {
+  // The earlier pages of its segment have every record of the entries `copied`.
+  PageId next_page = PageId::kNone;
+  Snapshot copied;
+  // See HistoryGuard::get_history_id. A forced restart gives other entries the same indexes.
+  std::uint32_t history_id = 0;
+
+  bool operator==(const CopyProgress&) const = default;
+};
+
 // Stored atomically with the pages.
 struct Checkpoint {
   // Except for gaps, the page store holds every record of these entries for `segments`.

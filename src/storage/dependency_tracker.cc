@@ -8,9 +8,9 @@ void DependencyTracker::record_report(NodeId sender, const DependencyReport& rep
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     if (report.is_active.at(slot)) active_nodes_.at(slot).set(get_node_index(sender));
   }
-  const LogIndex index = report.dependencies[dependency_.slot];
-  if (index > dependency_.position.index)
-    dependency_ = {sender, dependency_.slot, {.index = index}};
+  const LogPosition position =
+      select_later_dependency(dependency_.position, report.dependencies.at(dependency_.slot));
+  if (position != dependency_.position) dependency_ = {sender, dependency_.slot, position};
 }
 
 NodeSet DependencyTracker::get_missing_nodes(const Placement& placement) const {

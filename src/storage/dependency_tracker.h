@@ -5,6 +5,11 @@
 
 namespace quorate {
 
+// Returns the later of two dependencies on one log, and of equal ones the one with an epoch.
+inline LogPosition select_later_dependency(LogPosition left, LogPosition right) {
+  return std::pair(left.index, left.epoch) < std::pair(right.index, right.epoch) ? right : left;
+}
+
 // E1: the last entry of one log on which the entries of any log depend, as far as the storage nodes
 // have reported it. Performs no I/O.
 class DependencyTracker {
@@ -13,7 +18,7 @@ class DependencyTracker {
 
   void record_report(NodeId sender, const DependencyReport& report);
 
-  // The position has no epoch.
+  // The epoch of the position is zero if it is unknown.
   [[nodiscard]] const AppliedEntry& get_dependency() const { return dependency_; }
 
   // Returns the replicas that have not reported, of each used log without three active ones that

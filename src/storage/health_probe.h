@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bitset>
+
 #include "protocol/node_context.h"
 
 namespace quorate {
@@ -13,8 +15,12 @@ class HealthProbe {
   // Returns the membership version of the latest proof, unless that proof has expired.
   [[nodiscard]] std::optional<MembershipVersion> find_healthy_version() const;
 
+  // Returns whether the latest proof also shows, for each segment, a replica that has read all its
+  // pages after snapshot_time.
+  [[nodiscard]] bool has_verified_pages(MonotonicTime snapshot_time) const;
+
   // Call it at each tick while a proof may be needed.
-  void send_request_if_due();
+  void send_request_if_due(std::optional<MonotonicTime> snapshot_time);
   void handle_reply(NodeId sender, const HealthReply& reply);
 
  private:
@@ -23,7 +29,9 @@ class HealthProbe {
     MembershipVersion version = 0;
     // The age of a proof counts from here, because a paused process receives replies late.
     MonotonicTime start_time;
+    std::optional<MonotonicTime> snapshot_time;
     NodeSet healthy_nodes;
+    std::bitset<kMaxSegmentCount> verified_segments;
   };
 
   [[nodiscard]] bool is_younger_than(const Round& round, Duration age) const {

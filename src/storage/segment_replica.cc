@@ -150,7 +150,8 @@ void SegmentReplica::tick() {
   gap_reader_.tick();
   repair_damage();
   pages_.checkpoint_if_due(
-      get_applied(), [&] { return make_checkpoint(); }, is_checkpoint_urgent());
+      get_applied(), [&] { return make_checkpoint(); }, copier_.get_copies(),
+      is_checkpoint_urgent());
 
   std::erase_if(waiting_reads_, [&](const WaitingRead& read) {
     return context_.get_tick_count() - read.arrival_tick > kReadTimeoutTicks;

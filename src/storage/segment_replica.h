@@ -51,6 +51,11 @@ class SegmentReplica final : private LogConsumer {
            repairer_.get_copied_bytes() + backfiller_.get_copied_bytes();
   }
   [[nodiscard]] const PageScrubber& get_scrubber() const { return scrubber_; }
+  [[nodiscard]] PageScrubber& get_scrubber() { return scrubber_; }
+  // Returns the result of the last sync_logs round.
+  [[nodiscard]] Snapshot get_sync_targets() const {
+    return previous_targets_ ? get_indexes(previous_targets_->positions) : Snapshot();
+  }
 
   [[nodiscard]] const PageStore& get_pages() const { return pages_; }
   [[nodiscard]] Snapshot get_applied() const { return get_indexes(applied_); }

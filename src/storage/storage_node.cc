@@ -158,8 +158,11 @@ DependencyReport StorageNode::create_dependency_report(bool requests_reply) cons
     report.is_active.at(slot) = durable_positions.at(slot).has_value();
     const CommitLog* const log = logs_.find_entries(slot);
     // A forced restart may have discarded the dependencies of an earlier entry.
-    if (log != nullptr && log->get_last().epoch >= guard.get_boundary_epoch()) {
-      report.dependencies.unite(log->get_last_header().dependencies);
+    if (log == nullptr || log->get_last().epoch < guard.get_boundary_epoch()) continue;
+    for (Slot other_slot = 0; other_slot < kSlotCount; ++other_slot) {
+      LogPosition& dependency = report.dependencies.at(other_slot);
+      dependency =
+          select_later_dependency(dependency, log->get_last_header().get_dependency(other_slot));
     }
   }
   return report;
@@ -176,6 +179,7 @@ void StorageNode::tick() {
   logs_.tick(database_.get_checkpoint());
   if (segments_) segments_->tick();
   if (!context_.is_heartbeat_tick()) return;
+  measure_lag();
   StorageStatus status = get_status();
   context_.send_status(
       {.info = context_.get_info(),
@@ -190,6 +194,23 @@ void StorageNode::tick() {
        .readable_segments =
            segments_ ? segments_->list_readable_segments() : std::vector<SegmentId>(),
        .has_lagging_peer = has_lagging_peer(logs_, progress_, options_)});
+}
+
+void StorageNode::measure_lag() {
+  if (!segments_) return;
+  Snapshot held = segments_->get_applied();
+  const auto durable_positions = logs_.get_durable_positions();
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    if (const std::optional<LogPosition> position = durable_positions.at(slot)) {
+      held[slot] = std::min(held[slot], position->index);
+    }
+  }
+  catch_up_monitor_.record_sample(segments_->get_sync_targets(), held);
+}
+
+bool StorageNode::is_page_store_stalled() const {
+  return is_stalled(database_.get_read_progress_time()) ||
+         (segments_ && is_stalled(segments_->get_pages().get_write_start_time()));
 }
 
 bool StorageNode::is_wal_lost() const {
@@ -220,7 +241,8 @@ StorageStatus StorageNode::get_status() const {
     status.unlinked_writer = progress_.find_unlinked_writer();
     status.is_voting = segments_->is_voting();
     status.is_serving_pages = segments_->is_serving_pages();
-    status.is_disk_stalled |= is_stalled(segments_->get_pages().get_write_start_time());
+    status.is_disk_stalled |= is_page_store_stalled();
+    status.is_lagging = catch_up_monitor_.is_lagging();
     status.restart_obstacles = logs_.get_restart_obstacles();
     status.nodes_with_other_pages = segments_->get_legacy_check().get_conflicting_nodes();
     status.held_attempt_bytes = segments_->get_held_bytes();
@@ -245,7 +267,7 @@ bool StorageNode::has_active_log() const {
                              [](const auto& position) { return position.has_value(); });
 }
 
-std::optional<DiskSummary> StorageNode::get_disk_summary(const Snapshot& available) const {
+std::optional<DiskSummary> StorageNode::get_disk_summary(const LogPositions& available) const {
   const std::optional<LogPositions> held = context_.get_history_guard().get_held_positions();
   if (!held) return std::nullopt;
   return DiskSummary{.logs = logs_.get_summaries(available),
@@ -359,7 +381,13 @@ void StorageNode::dispatch(NodeId sender, T& message) {
     RetiredLog* const log = logs_.find_retired_log(message.slot);
     if (log != nullptr && !logs_.get_wal().is_backlogged()) log->handle(sender, std::move(message));
   }
-  if constexpr (std::same_as<T, SyncReply>) {
+  if constexpr (std::same_as<T, PageRequest>) {
+    // The writer then tries the next replica at once.
+    if (is_stalled(database_.get_read_progress_time())) {
+      context_.send(sender, PageReply{.nonce = message.nonce});
+      return;
+    }
+  } else if constexpr (std::same_as<T, SyncReply>) {
     if (segments_)
       log_lags_.record_reply(sender, message, get_placement(), segments_->get_applied());
   } else if constexpr (std::same_as<T, CheckpointReport>) {
@@ -374,7 +402,7 @@ void StorageNode::dispatch(NodeId sender, T& message) {
 void StorageNode::dispatch(NodeId sender, DependencyReport& report) {
   if (has_conflict(report.histories)) return;
   witnessed_logs_.merge(report.registry);
-  witnessed_logs_.mark_used_logs(report.dependencies);
+  witnessed_logs_.mark_used_logs(get_indexes(report.dependencies));
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     if (LogReplica* const replica = logs_.find_replica(slot)) {
       replica->get_restart().record_dependencies(sender, report);
@@ -400,9 +428,13 @@ void StorageNode::dispatch(NodeId sender, RegistrationRequest& request) {
 
 void StorageNode::dispatch(NodeId sender, HealthRequest& request) {
   const StorageStatus status = get_status();
-  if (status.is_ready && status.has_quorum && !status.is_disk_stalled) {
-    context_.send(sender, HealthReply{request.nonce});
+  if (!status.is_ready || !status.has_quorum || status.is_disk_stalled) return;
+  HealthReply reply{.nonce = request.nonce};
+  if (segments_ && request.snapshot_age_microseconds) {
+    reply.verified_segments = segments_->get_scrubber().request_verification(
+        context_.get_time() - Duration(*request.snapshot_age_microseconds));
   }
+  context_.send(sender, reply);
 }
 
 std::optional<WallTime> StorageNode::find_reference_time() const {
@@ -452,8 +484,8 @@ void StorageNode::dispatch(NodeId sender, SyncRequest& request) {
     const EpochRange& lost = request.received[slot].epochs.back();
     context_.get_history_guard().report_lost_entry({sender, slot, {lost.epoch, lost.last_index}});
   }
-  const bool is_serving_pages = segments_ && segments_->is_serving_pages() &&
-                                !is_stalled(segments_->get_pages().get_write_start_time());
+  const bool is_serving_pages =
+      segments_ && segments_->is_serving_pages() && !is_page_store_stalled();
   SyncReply reply{.nonce = request.nonce,
                   .is_serving_pages = is_serving_pages,
                   .last_positions = last_positions,

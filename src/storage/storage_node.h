@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "storage/catch_up_monitor.h"
 #include "storage/log/log_lag_tracker.h"
 #include "storage/log/log_store.h"
 #include "storage/log/writer_clocks.h"
@@ -16,8 +17,10 @@ struct StorageStatus {
   // The node takes part in every quorum and holds durably what it held before it started. Until
   // then it counts against the limit of three failed replicas.
   bool is_ready = false;
-  // A disk write has hung or failed for more than a few seconds.
+  // A disk write has hung or failed, or every read has hung, for more than a few seconds.
   bool is_disk_stalled = false;
+  // See CatchUpMonitor.
+  bool is_lagging = false;
   // The size of the retained log entries, and of the undecided attempts.
   std::size_t log_bytes = 0;
   std::size_t held_attempt_bytes = 0;
@@ -100,7 +103,7 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
   }
 
   // Returns nothing until the page store is open. See LogSummary for available.
-  [[nodiscard]] std::optional<DiskSummary> get_disk_summary(const Snapshot& available) const;
+  [[nodiscard]] std::optional<DiskSummary> get_disk_summary(const LogPositions& available) const;
   void read_cold_entries(EntryId previous, std::size_t byte_limit,
                          Completion<std::vector<LogEntry>> completion) {
     logs_.read_cold_entries(previous, byte_limit, std::move(completion));
@@ -135,6 +138,9 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
     return !logs_.find_conflicts(histories).empty();
   }
   [[nodiscard]] bool has_active_log() const override;
+  [[nodiscard]] std::uint32_t get_secret_fingerprint() const override {
+    return options_.secret_fingerprint;
+  }
   void handle_forced_restart() override;
   void adopt_when_safe(const Membership& next, Task adopt) override;
   // Returns whether this node took part in the latest forced restart, and has yet to erase the page
@@ -149,7 +155,9 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
   // Returns a lower bound of the last entry of each log that the page store reflects.
   [[nodiscard]] LogPositions get_page_store_positions() const;
   void tick();
+  void measure_lag();
   [[nodiscard]] bool is_wal_lost() const;
+  [[nodiscard]] bool is_page_store_stalled() const;
   [[nodiscard]] bool is_stalled(std::optional<MonotonicTime> write_start_time) const;
 
   template <typename T>
@@ -171,6 +179,7 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
   WriterClocks writer_clocks_;
   ClusterProgress progress_;
   LogLagTracker log_lags_;
+  CatchUpMonitor catch_up_monitor_;
   // The logs of which peers without a quorum have reported entries.
   EpochRegistry witnessed_logs_;
   LogStore logs_;

@@ -10,6 +10,9 @@ struct StorageOptions {
   // Set only at the first start of a new volume. Otherwise an empty disk is taken to be wiped.
   bool creates_volume = false;
 
+  // See ForcedRestart::is_foreign.
+  std::uint32_t secret_fingerprint = 0;
+
   // An earlier release wrote the disk, whose pages have not passed a LegacyPageCheck yet.
   bool has_unverified_pages = false;
   // The bytes of unverified pages that one request compares.
@@ -44,8 +47,9 @@ struct StorageOptions {
   // The page versions that a writer could read stay for this long after its last heartbeat.
   Duration silent_writer_timeout = kMaxSnapshotAge;
 
-  // The payload of one reply that carries log entries, unless one is larger. A reader has one
-  // request open per log, so this bounds how long a node that catches up can stall a peer.
+  // The payload of one reply that carries log entries, unless one is larger or the reader does not
+  // gain on the log. A reader has one request open per log, so this bounds how long a node that
+  // catches up can stall a peer.
   std::size_t transfer_bytes = std::size_t{256} << 10U;
 
   // Limits how fast a node reads pages from its peers. See also RepairPacer.

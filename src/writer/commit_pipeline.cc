@@ -202,6 +202,7 @@ void CommitPipeline::append_entries() {
 
 bool CommitPipeline::apply_entry(Slot slot, LogEntry& entry) {
   const EntryId origin{.slot = slot, .index = entry.header.position.index};
+  appender_.record_applied(slot, entry.header.position);
   bool may_have_epoch = true;
   if (const auto own_attempts = slot == slot_ ? appender_.complete_entry(entry) : std::nullopt) {
     apply_own_attempts(origin, *own_attempts);
@@ -309,6 +310,7 @@ void CommitPipeline::apply_schema_change(const std::vector<TreeId>& trees) {
 }
 
 bool CommitPipeline::skip_entries(Slot slot, const EntryHeader& header) {
+  appender_.record_applied(slot, header.position);
   recent_writes_.record_unknown_writes();
   schema_.record_unknown_changes();
   abort_all();

@@ -91,6 +91,10 @@ void LogAppender::append(EntryHeader header, std::vector<MutableAttemptRef> atte
   header.position = {.epoch = previous.epoch, .index = previous.index + 1};
   header.low_water_mark.high = last_header_.low_water_mark.high;
   header.membership_version = context_.get_placement().get_version();
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    const auto [epoch, index] = applied_.at(slot);
+    if (index == header.dependencies[slot]) header.dependency_epochs.at(slot) = epoch;
+  }
   std::string encoded;
   std::optional<ClockStep> clock_step;
   if (attempts.empty() && !unlogged_steps_.empty()) {

@@ -32,7 +32,11 @@ class LogAppender {
   // Returns whether the oldest pending entry has waited so long that its clients were answered.
   [[nodiscard]] bool has_timed_out() const;
 
-  // Sets the position, membership version and altered trees of header, and appends the entry.
+  // Call it for each entry that the writer applies or skips to.
+  void record_applied(Slot slot, LogPosition position) { applied_.at(slot) = position; }
+
+  // Sets the position, membership version, altered trees and dependency epochs of header, and
+  // appends the entry.
   void append(EntryHeader header, std::vector<MutableAttemptRef> attempts);
 
   // Returns the pending entries that report shows to be chosen, once each.
@@ -88,6 +92,7 @@ class LogAppender {
   NodeArray<std::uint64_t> early_stream_end_ticks_;
   bool is_sending_ = false;
   EntryHeader last_header_;
+  LogPositions applied_;
   std::deque<PendingEntry> pending_;
   ChosenTracker tracker_;
   ClockStepDelay step_delay_;

@@ -68,5 +68,22 @@ TEST(LegacyLogCheckTest, DamagedLogCountsAsAPossibleHolder) {
   EXPECT_FALSE(check.has_unconfirmed_entry(nodes.front(), nodes.back(), placement));
 }
 
+TEST(LegacyLogCheckTest, ReplicaWithTheSameCommitSupportsOnlyEntriesOfItsEpoch) {
+  const Placement placement = make_placement();
+  const ReplicaSet& nodes = placement.get_log_replicas(0);
+  for (const Epoch epoch : {1, 2}) {
+    LegacyLogCheck check;
+    LogHistories longer = make_histories(100, /*is_lost=*/false);
+    longer.front().append_entry({.position = {.epoch = epoch, .index = 101}});
+    longer.front().chosen_index = 101;
+    longer.front().matching_nodes.assign(nodes.begin(), nodes.end());
+    for (std::size_t index = 0; index < kReplicaCount; ++index) {
+      check.record_histories(nodes.at(index),
+                             index < 2 ? longer : make_histories(100, /*is_lost=*/false));
+    }
+    EXPECT_EQ(check.has_unconfirmed_entry(nodes.front(), nodes.back(), placement), epoch == 2);
+  }
+}
+
 }  // namespace
 }  // namespace quorate

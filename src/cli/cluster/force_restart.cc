@@ -146,9 +146,9 @@ std::vector<NodeConfig> list_nodes(const std::vector<Participant>& participants)
   return nodes;
 }
 
-Result<Snapshot> query_available_entries(const ClusterConfig& config,
-                                         const std::vector<NodeConfig>& nodes,
-                                         bool suspends_appends) {
+Result<LogPositions> query_available_entries(const ClusterConfig& config,
+                                             const std::vector<NodeConfig>& nodes,
+                                             bool suspends_appends) {
   const ControlRequest request{.describes_disk = true, .suspends_appends = suspends_appends};
   return find_available_entries(TRY(collect_disks(TRY(call_participants(config, nodes, request)))));
 }
@@ -159,9 +159,9 @@ Failure make_growth_refusal() {
 }
 
 Result<void> wait_until_idle(const ClusterConfig& config, const std::vector<NodeConfig>& nodes) {
-  std::optional<Snapshot> previous;
+  std::optional<LogPositions> previous;
   for (int check_count = 0; check_count < kMaxIdleCheckCount; ++check_count) {
-    const Snapshot available =
+    const LogPositions available =
         TRY(query_available_entries(config, nodes, /*suspends_appends=*/false));
     if (std::exchange(previous, available) == available) return {};
     std::this_thread::sleep_for(kMinIdleDuration);
@@ -175,7 +175,7 @@ Result<ForcedRestartPlan> plan_from_disks(const ClusterConfig& config,
   const std::vector<NodeConfig> nodes = list_nodes(candidates);
   const bool is_working = std::ranges::none_of(candidates, is_blocked);
   if (is_working) TRY(wait_until_idle(config, nodes));
-  const Snapshot available = TRY(query_available_entries(
+  const LogPositions available = TRY(query_available_entries(
       config, nodes, /*suspends_appends=*/is_working && options.accepts_data_loss));
   const std::vector<Participant> participants = TRY(
       call_participants(config, nodes, {.describes_disk = true, .available_entries = available}));
@@ -187,8 +187,9 @@ Result<ForcedRestartPlan> plan_from_disks(const ClusterConfig& config,
         .front()
         .report.cold_entry_count;
   };
-  return plan_forced_restart(participants.front().report.membership, disks, std::random_device()(),
-                             count_cold_entries);
+  const std::uint64_t id =
+      create_restart_id(compute_secret_fingerprint(config), std::random_device()());
+  return plan_forced_restart(participants.front().report.membership, disks, id, count_cold_entries);
 }
 
 // A survivor that a repair had replaced cannot take part, because it has an earlier membership
@@ -222,11 +223,28 @@ Result<ForcedRestartPlan> plan_at_latest_version(const ClusterConfig& config,
   return plan;
 }
 
+// A participant that learns of a restart from its peers, and not from this command, fences itself.
+std::optional<ForcedRestartPlan> find_interrupted_plan(
+    const std::vector<Participant>& participants) {
+  DiskSummaries disks;
+  Membership membership;
+  for (const auto& [node, report] : participants) {
+    if (!report.disk) return std::nullopt;
+    if (report.membership.version > membership.version) membership = report.membership;
+    if (report.membership.find_member(node.id) != nullptr) disks[node.id] = *report.disk;
+  }
+  return find_interrupted_restart(membership, disks);
+}
+
 Result<ForcedRestartPlan> plan_restart(const ClusterConfig& config,
                                        const std::vector<NodeConfig>& nodes,
                                        const ForceRestartOptions& options) {
   const std::vector<Participant> participants =
       TRY(call_participants(config, nodes, {.describes_disk = true}));
+  if (std::optional<ForcedRestartPlan> plan = find_interrupted_plan(participants)) {
+    fmt::print(stderr, "The last forced restart was interrupted. This continues it.\n");
+    return std::move(*plan);
+  }
   if (!options.excluded_names.empty() && std::ranges::none_of(participants, is_blocked)) {
     TRY(check_memberships(participants));
     return make_restart_refusal(
@@ -260,9 +278,14 @@ void print_warning(const ForceRestartOptions& options, const ForcedRestartPlan& 
   const ForcedRestart& restart = plan.list.restarts.back();
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     const LogPosition held = plan.held_positions.at(slot);
-    if (held.index == 0) continue;
+    const bool is_damaged = std::ranges::count(plan.damaged_logs, slot) > 0;
+    if (held.index == 0 && !is_damaged) continue;
     fmt::print(stderr, "  log {} is kept through entry {}\n", slot,
                restart.last_positions.at(slot).index);
+    if (is_damaged) {
+      fmt::print(stderr,
+                 "    its later entries are LOST, because every remaining WAL is damaged\n");
+    }
     if (restart.discards_entry(slot, held)) {
       fmt::print(stderr,
                  "    its entries through {} are ERASED from the remaining disks, because the logs "

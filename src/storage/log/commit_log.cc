@@ -100,10 +100,11 @@ void CommitLog::erase_entries_after(LogIndex index) {
   history_.erase_entries_after(index);
 }
 
-const EntryHeader& CommitLog::find_last_closed_header(Slot slot, const Snapshot& available) const {
+const EntryHeader& CommitLog::find_last_closed_header(Slot slot,
+                                                      const LogPositions& available) const {
   const auto next = std::ranges::partition_point(entries_, [&](const LogEntry& entry) {
-    return entry.header.position.index <= available[slot] &&
-           available.includes(entry.header.dependencies);
+    return entry.header.position.index <= available.at(slot).index &&
+           entry.header.has_dependencies_within(available);
   });
   return next == entries_.begin() ? base_ : std::prev(next)->header;
 }

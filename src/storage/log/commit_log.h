@@ -63,10 +63,10 @@ class CommitLog {
   // Erases the entries after index, even chosen ones. Requires at least the index of the base.
   void erase_entries_after(LogIndex index);
 
-  // Returns the header of the last entry that available includes with its dependencies, or else of
-  // the base. slot is that of this log.
+  // Returns the header of the last entry that logs which end at `available` contain with its
+  // dependencies, or else of the base. slot is that of this log.
   [[nodiscard]] const EntryHeader& find_last_closed_header(Slot slot,
-                                                           const Snapshot& available) const;
+                                                           const LogPositions& available) const;
 
  private:
   struct Range {

@@ -70,6 +70,10 @@ DurableLog::DurableLog(Slot slot, WriteAheadLog& wal, ReplayedLog replayed)
       incarnations_(replayed.state.incarnations),
       registry_(replayed.registry) {
   log_.skip_through(replayed.state.base, {.epochs = std::move(replayed.epochs)});
+  // The promise shows that the log was used, even if damage has disconnected all its entries.
+  for (const auto& [index, record] : replayed.entries) {
+    promised_epoch_ = std::max(promised_epoch_, record.entry.header.position.epoch);
+  }
   if (!replayed.drop_disconnected_entries()) {
     PROBE("log.found_damaged_wal");
     spdlog::error("log {}: the WAL is damaged after entry {}, so this replica counts as lost", slot,

@@ -40,10 +40,10 @@ void LogCopier::request_copy() {
 void LogCopier::send_request(NodeId source) {
   next_request_tick_ = context_.get_tick_count() + kRequestTimeoutTicks;
   const LogIndex after_index = get_request_index();
-  context_.send(source, CopyLogRequest{.slot = slot_,
-                                       .after_index = after_index,
-                                       .announced_bytes =
-                                           pacer_.start_request(after_index, context_.get_time())});
+  context_.send(source,
+                CopyLogRequest{.slot = slot_,
+                               .after_index = after_index,
+                               .limits = pacer_.start_request(after_index, context_.get_time())});
 }
 
 void LogCopier::handle(NodeId sender, const CopyLogRequest& request) {
@@ -55,11 +55,12 @@ void LogCopier::handle(NodeId sender, const CopyLogRequest& request) {
                      .is_truncated = previous_index > request.after_index,
                      .last = entries.get_last(),
                      .history = entries.get_history()};
-  const std::size_t bytes = entries.measure_entries(previous_index, transfer_bytes_, true);
-  if (TransferPacer::is_oversized(bytes, transfer_bytes_, request.announced_bytes)) {
+  const std::size_t byte_limit = request.limits.window_factor * transfer_bytes_;
+  const std::size_t bytes = entries.measure_entries(previous_index, byte_limit, true);
+  if (TransferPacer::is_oversized(bytes, transfer_bytes_, request.limits)) {
     reply.announcement = {request.after_index, bytes};
   } else {
-    reply.entries = entries.read_entries(previous_index, transfer_bytes_, true);
+    reply.entries = entries.read_entries(previous_index, byte_limit, true);
   }
   context_.send(sender, std::move(reply));
 }
@@ -81,6 +82,7 @@ void LogCopier::handle(NodeId sender, CopyLogReply reply) {
   store_entries(reply);
   if (reply.announcement) return;
 
+  const LogIndex source_index = reply.last.index;
   const bool is_complete = reply.last <= entries.get_last();
   if (is_complete || !entries.contains(reply.previous.position)) {
     forget_partial_copy();
@@ -89,6 +91,7 @@ void LogCopier::handle(NodeId sender, CopyLogReply reply) {
     held_reply_ = std::move(reply);
   }
   if (get_request_index() <= initial_index) return;
+  pacer_.record_progress(get_request_index() - initial_index, source_index, context_.get_time());
   next_request_tick_ = 0;
   if (!is_complete) send_request(sender);
 }

@@ -271,12 +271,13 @@ void LogReplica::answer_fetches() {
     const LogIndex previous_index =
         request.skips_history ? chosen_index
                               : std::max(request.after_index, entries.get_base().position.index);
-    FetchReply reply{.slot = slot_};
-    const std::size_t bytes = entries.measure_entries(previous_index, transfer_bytes_, false);
-    if (TransferPacer::is_oversized(bytes, transfer_bytes_, request.announced_bytes)) {
+    FetchReply reply{.slot = slot_, .chosen_index = chosen_index};
+    const std::size_t byte_limit = request.limits.window_factor * transfer_bytes_;
+    const std::size_t bytes = entries.measure_entries(previous_index, byte_limit, false);
+    if (TransferPacer::is_oversized(bytes, transfer_bytes_, request.limits)) {
       reply.announcement = {request.after_index, bytes};
     } else {
-      reply.entries = entries.read_entries(previous_index, transfer_bytes_, false);
+      reply.entries = entries.read_entries(previous_index, byte_limit, false);
       remove_unstored_records(context_.get_placement(), requester, reply.entries);
       if (std::ranges::count(context_.get_placement().get_writer_nodes(), requester) > 0) {
         omit_redo_for_writer(reply.entries);

@@ -218,7 +218,7 @@ NodeSet LogRestart::get_unreported_nodes() const {
 std::optional<AppliedEntry> LogRestart::find_lost_entry() const {
   const LogPosition last = std::max(merge_target_, log_.get_entries().get_last());
   if (last < required_entry_.position) return required_entry_;
-  if (last.index < required_dependency_.position.index) return required_dependency_;
+  if (!can_contain_dependency(last, required_dependency_.position)) return required_dependency_;
   return std::nullopt;
 }
 
@@ -250,8 +250,8 @@ void LogRestart::check_quorum() {
     // that holds a chosen entry.
     const std::optional<Processes> repliers = find_all_repliers();
     if (phase_ == Phase::kTakingOver || !repliers || !has_enough_intact_disks()) return;
-    // E1: another log may depend on an entry that all six replicas have lost. A dependency has no
-    // epoch, so the marker that follows this restart would satisfy it.
+    // E1: another log may depend on an entry that all six replicas have lost. The marker that
+    // follows this restart would take its position.
     if (get_unreported_nodes().any()) return;
     // Equal processes in consecutive exchanges were all running at one instant, at which at most
     // three had lost their disks. Replies from different times could come from more than three.

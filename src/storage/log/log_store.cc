@@ -239,7 +239,7 @@ LogPositions LogStore::get_last_positions() const {
   return positions;
 }
 
-std::vector<LogSummary> LogStore::get_summaries(const Snapshot& available) const {
+std::vector<LogSummary> LogStore::get_summaries(const LogPositions& available) const {
   std::vector<LogSummary> summaries;
   for (const auto& [slot, replica] : replicas_) {
     const DurableLog& log = replica.get_log();

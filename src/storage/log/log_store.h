@@ -70,7 +70,7 @@ class LogStore {
   // Also marks this node's logs that have entries.
   [[nodiscard]] EpochRegistry get_registry() const;
   // available determines LogSummary::last_closed_header.
-  [[nodiscard]] std::vector<LogSummary> get_summaries(const Snapshot& available) const;
+  [[nodiscard]] std::vector<LogSummary> get_summaries(const LogPositions& available) const;
   [[nodiscard]] LogHistories get_histories(std::size_t chosen_epoch_count) const;
   // Returns the logs that conflict with histories (E4, E5).
   [[nodiscard]] std::vector<Slot> find_conflicts(const LogHistories& histories) const;

@@ -13,8 +13,8 @@ namespace quorate {
 namespace {
 
 // Has the frames of version 2. It keeps earlier builds from opening the page store beside the WAL,
-// and from taking a LowWaterMark for damage.
-constexpr std::uint32_t kFormatVersion = 4;
+// and from taking a LowWaterMark or EntryHeader::dependency_epochs for damage.
+constexpr std::uint32_t kFormatVersion = 5;
 // Has no sector checksums. It is only read.
 constexpr std::uint32_t kLegacyFormatVersion = 1;
 

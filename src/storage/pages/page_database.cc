@@ -185,6 +185,7 @@ void PageDatabase::read_checkpoint(std::vector<KeyInterval> lost_keys) {
     decode_bucket(kCheckpointCounterPage, TRY(reader.read(key)), directory->counters);
     directory->writes = TRY(BucketWrites::read_directory(reader));
     directory->page_bound = TRY(decode_page_bound(TRY(reader.read(std::string(kPageBoundKey)))));
+    directory->encoded_copies = TRY(reader.read(std::string(kCopyProgressKey)));
     return reader.read(std::string(kCheckpointKey)).and_then(decode_checkpoint);
   };
   auto finish = [this, directory, lost_keys = std::move(lost_keys)](Result<Checkpoint> checkpoint) {
@@ -202,7 +203,9 @@ void PageDatabase::read_checkpoint(std::vector<KeyInterval> lost_keys) {
     }
     has_lost_keys_ = !lost_keys.empty();
     has_lost_checkpoint_ = is_key_lost(lost_keys, kCheckpointKey);
+    const std::string encoded_copies = std::move(directory->encoded_copies);
     check_checkpoint_numbers(std::move(*directory), lost_keys);
+    restore_copies(encoded_copies);
     may_have_quarantine_ = true;
     open_error_.clear();
     is_open_ = true;
@@ -213,7 +216,7 @@ void PageDatabase::read_checkpoint(std::vector<KeyInterval> lost_keys) {
 
 void PageDatabase::check_checkpoint_numbers(DirectorySummary directory,
                                             const std::vector<KeyInterval>& lost_keys) {
-  auto& [counters, writes, page_bound] = directory;
+  auto& [counters, writes, page_bound, encoded_copies] = directory;
   normalize_runs(counters);
   const std::span<const VersionRun> batches = find_page_runs(counters, kCheckpointCounterPage);
   checkpoint_number_ = get_counter(counters, kCheckpointCounterPage);
@@ -240,6 +243,14 @@ void PageDatabase::check_checkpoint_numbers(DirectorySummary directory,
       (lacks_write && !is_directory_key_lost)) {
     add_damage({PageId::kNone, kLastPage}, "may lack the versions of a lost file");
   }
+}
+
+void PageDatabase::restore_copies(std::string_view encoded) {
+  may_have_stored_copies_ |= !encoded.empty();
+  initial_copies_.clear();
+  if (has_lost_keys_ || lacks_checkpoint_numbers_) return;
+  initial_copies_ =
+      decode<std::vector<CopyProgress>>(encoded).value_or(std::vector<CopyProgress>());
 }
 
 void PageDatabase::restore_directory_floor(const VersionRuns& counters) {
@@ -312,7 +323,13 @@ void PageDatabase::run_query(Query query, Completion<T> completion) {
       DirectoryCheckingReader reader(source, *writes);
       return query(reader);
     };
-    query_store(store_, std::move(checked_query), std::move(finish));
+    if (running_query_count_++ == 0) read_progress_time_ = loop_.get_time();
+    query_store<T>(store_, std::move(checked_query),
+                   [this, finish = std::move(finish)](Result<T> result) mutable {
+                     --running_query_count_;
+                     read_progress_time_ = loop_.get_time();
+                     finish(std::move(result));
+                   });
   });
 }
 
@@ -384,12 +401,16 @@ void PageDatabase::clear_quarantine() {
 }
 
 void PageDatabase::write_checkpoint(std::shared_ptr<const RedoBuffer> redo,
-                                    const Checkpoint& checkpoint, Completion<void> completion) {
+                                    const Checkpoint& checkpoint, Completion<void> completion,
+                                    const std::vector<CopyProgress>& copies) {
+  may_have_stored_copies_ |= !copies.empty();
   const bool fills_gap =
       std::ranges::count(unlisted_runs_, kCheckpointCounterPage, &VersionRun::page) > 0;
-  auto fill = [redo = std::move(redo), checkpoint, runs = std::exchange(unlisted_runs_, {})](
+  auto fill = [redo = std::move(redo), checkpoint, runs = std::exchange(unlisted_runs_, {}),
+               encoded_copies = may_have_stored_copies_ ? encode(copies) : std::string()](
                   KeyValueStore::Batch& batch, VersionLister list_versions) mutable {
     batch.put(kCheckpointKey, encode_checkpoint(checkpoint));
+    if (!encoded_copies.empty()) batch.put(kCopyProgressKey, encoded_copies);
     write_redo(batch, *redo, std::move(runs), list_versions);
   };
   run_write(std::move(fill), [this, checkpoint, fills_gap,

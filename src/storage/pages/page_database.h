@@ -38,6 +38,15 @@ class PageDatabase {
   [[nodiscard]] const std::string& get_open_error() const { return open_error_; }
   [[nodiscard]] const Checkpoint& get_checkpoint() const { return checkpoint_; }
 
+  // Returns what the last checkpoint before the store opened has recorded, as far as it is valid.
+  [[nodiscard]] const std::vector<CopyProgress>& get_initial_copies() const {
+    return initial_copies_;
+  }
+  // While reads are running, returns when the first started or the last completed.
+  [[nodiscard]] std::optional<MonotonicTime> get_read_progress_time() const {
+    return running_query_count_ > 0 ? std::optional(read_progress_time_) : std::nullopt;
+  }
+
   // D7. A change is stored with the next write, and before any page of a later load_pages.
   [[nodiscard]] const PageBound& get_page_bound() const { return page_bound_; }
   void raise_page_bound(const PageBound& bound) { page_bound_.unite(bound); }
@@ -54,8 +63,9 @@ class PageDatabase {
   // Rises whenever the store may have lost keys.
   [[nodiscard]] std::uint64_t get_reopen_count() const { return reopen_count_; }
 
+  // copies replaces the stored ones.
   void write_checkpoint(std::shared_ptr<const RedoBuffer> redo, const Checkpoint& checkpoint,
-                        Completion<void> completion);
+                        Completion<void> completion, const std::vector<CopyProgress>& copies = {});
 
   // Requires ascending page ids.
   void import_pages(std::vector<CopiedPage> pages, Completion<void> completion);
@@ -121,6 +131,7 @@ class PageDatabase {
     VersionRuns counters;
     std::shared_ptr<BucketWrites> writes;
     PageBound page_bound;
+    std::string encoded_copies;
   };
 
   // Read by compaction threads.
@@ -135,6 +146,7 @@ class PageDatabase {
   // that.
   void check_checkpoint_numbers(DirectorySummary directory,
                                 const std::vector<KeyInterval>& lost_keys);
+  void restore_copies(std::string_view encoded);
   void restore_directory_floor(const VersionRuns& counters);
   void retry_open(const Error& error);
   void add_damage(PageRange pages, std::string_view cause);
@@ -166,6 +178,10 @@ class PageDatabase {
   Checkpoint checkpoint_;
   PageBound page_bound_;
   PageBound stored_page_bound_;
+  std::vector<CopyProgress> initial_copies_;
+  bool may_have_stored_copies_ = false;
+  std::size_t running_query_count_ = 0;
+  MonotonicTime read_progress_time_;
   bool is_open_ = false;
   std::string open_error_;
   std::uint64_t reopen_count_ = 0;

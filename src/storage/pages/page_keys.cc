@@ -88,6 +88,8 @@ std::string merge_store_values(std::string_view key, std::span<const std::string
   // Only a salvaged checkpoint is merged. Any that was ever written is true, but may be outdated.
   if (key == kCheckpointKey) return std::string(std::ranges::max(values, {}, rank_checkpoint));
   if (key == kPageBoundKey) return std::string(std::ranges::max(values, {}, rank_page_bound));
+  // The salvaged value may be outdated.
+  if (key == kCopyProgressKey) return encode(std::vector<CopyProgress>());
   if (key.starts_with(static_cast<char>(KeyKind::kBucket))) return merge_buckets(values);
   return compact_histories(values, retained);
 }

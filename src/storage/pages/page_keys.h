@@ -14,6 +14,7 @@ namespace quorate {
 
 inline constexpr std::string_view kPageBoundKey = "b";
 inline constexpr std::string_view kCheckpointKey = "c";
+inline constexpr std::string_view kCopyProgressKey = "cp";
 
 // The first byte of a key that ends with a page id.
 enum class KeyKind : char { kBucket = 'd', kPage = 'p' };

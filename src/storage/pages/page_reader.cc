@@ -106,9 +106,11 @@ std::string unlist_versions(std::string_view bucket, PageId page, PageVersion fi
   VersionRuns runs;
   decode_bucket(get_bucket(page).first, bucket, runs);
   for (VersionRun& run : runs) {
-    if (run.page != page || run.last < first_version) continue;
-    // The page counts as changed in every scan, until it has a new version.
-    run = {page, run.first, first_version - 1, std::numeric_limits<LogIndex>::max()};
+    if (run.page != page) continue;
+    // D6: the newest remaining version may have no listed origin, even in a run that stays whole.
+    // So the page counts as changed in every scan, until it has a new version.
+    run = {page, run.first, std::min(run.last, first_version - 1),
+           std::numeric_limits<LogIndex>::max()};
   }
   std::erase_if(runs, [](const VersionRun& run) { return run.last < run.first; });
   return encode_bucket(runs) + encode_write_numbers(decode_write_numbers(bucket));

@@ -18,7 +18,9 @@ PageStore::PageStore(NodeContext& context, const StorageOptions& options, PageDa
       database_(database),
       floor_(get_indexes(database.get_checkpoint().logs)),
       next_floor_(floor_),
-      next_checkpoint_time_(context.get_time()) {}
+      next_checkpoint_time_(context.get_time()),
+      last_checkpoint_time_(context.get_time()),
+      written_copies_(database.get_initial_copies()) {}
 
 KnownVersion PageStore::get_newest_version(PageId page) const {
   return std::ranges::max(active_->get_newest_version(page), previous_->get_newest_version(page),
@@ -35,9 +37,12 @@ bool PageStore::is_full() const {
 }
 
 void PageStore::checkpoint_if_due(const Snapshot& applied,
-                                  absl::FunctionRef<Checkpoint()> make_checkpoint, bool is_urgent) {
+                                  absl::FunctionRef<Checkpoint()> make_checkpoint,
+                                  const std::vector<CopyProgress>& copies, bool is_urgent) {
   const MonotonicTime now = context_.get_time();
   const bool is_retry = write_start_time_.has_value();
+  const bool has_copied = copies != written_copies_;
+  is_urgent |= has_copied && now >= last_checkpoint_time_ + options_.checkpoint_interval / 2;
   const bool is_due =
       now >= next_checkpoint_time_ || (!is_retry && (is_urgent || is_checkpoint_size_reached()));
   if (is_writing_ || !is_due || !database_.is_open()) return;
@@ -50,7 +55,7 @@ void PageStore::checkpoint_if_due(const Snapshot& applied,
   const Checkpoint checkpoint = is_retry ? database_.get_checkpoint() : make_checkpoint();
   if (!is_retry) {
     if (active_->get_page_count() == 0 && checkpoint == database_.get_checkpoint() &&
-        !database_.has_unlisted_versions()) {
+        !database_.has_unlisted_versions() && !has_copied) {
       return;
     }
     previous_->reset(active_->get_page_count());
@@ -62,7 +67,10 @@ void PageStore::checkpoint_if_due(const Snapshot& applied,
     database_.raise_page_bound(previous_bound_);
   }
   is_writing_ = true;
-  database_.write_checkpoint(previous_, checkpoint, [this](const Result<void>& result) {
+  last_checkpoint_time_ = now;
+  // A copy can rely on the redo of a backfill, which may be in active_.
+  written_copies_ = is_retry ? std::vector<CopyProgress>() : copies;
+  const auto finish = [this](const Result<void>& result) {
     is_writing_ = false;
     if (result) {
       write_start_time_.reset();
@@ -70,7 +78,8 @@ void PageStore::checkpoint_if_due(const Snapshot& applied,
       PROBE("pages.checkpoint_failed");
       spdlog::warn("checkpoint failed: {}", result.error()->message);
     }
-  });
+  };
+  database_.write_checkpoint(previous_, checkpoint, finish, written_copies_);
 }
 
 void PageStore::read_page(PageId page, const Snapshot& snapshot, std::string copied,

@@ -44,9 +44,9 @@ class PageStore {
   }
 
   // Starts a checkpoint if one is due. Everything added so far is from the entries in `applied`,
-  // and make_checkpoint describes the database once that is written.
+  // and make_checkpoint and copies describe the database once that is written.
   void checkpoint_if_due(const Snapshot& applied, absl::FunctionRef<Checkpoint()> make_checkpoint,
-                         bool is_urgent);
+                         const std::vector<CopyProgress>& copies, bool is_urgent);
 
   // Requires that every entry of snapshot has been applied. `copied` is a history with the versions
   // of any skipped ones.
@@ -71,6 +71,9 @@ class PageStore {
   std::optional<MonotonicTime> write_start_time_;
   bool is_writing_ = false;
   MonotonicTime next_checkpoint_time_;
+  // The start of the last checkpoint, and its copies.
+  MonotonicTime last_checkpoint_time_;
+  std::vector<CopyProgress> written_copies_;
 };
 
 }  // namespace quorate

@@ -23,7 +23,6 @@ std::vector<NodeId> GapReader::find_sources(SegmentId segment) const {
   std::vector<NodeId> sources;
   for (const NodeId node : context_.get_placement().get_segment_replicas(segment)) {
     if (node == context_.get_self() || !progress_.has_recent_report(node)) continue;
-    if (progress_.is_complete(node, segment)) return {};
     if (covers_gaps(segment, progress_.get_held(node, segment))) sources.push_back(node);
   }
   return sources;
@@ -35,8 +34,17 @@ bool GapReader::request_history(PageId page, HistoryHandler on_history) {
   if (sources.empty() || requests_.size() == kMaxRequestCount) return false;
   const Nonce nonce = context_.get_loop().generate_random();
   requests_[nonce] = {segment, context_.get_tick_count() + kTimeoutTicks, std::move(on_history)};
-  context_.send(sources[nonce % sources.size()],
-                CopyPagesRequest{.nonce = nonce, .pages = {page, page}});
+  // The writer has come here because the complete replicas do not answer it. Their disks may hang,
+  // or only their links to the writer may have failed, so one source of each kind is asked.
+  std::array<std::vector<NodeId>, 2> sources_by_kind;
+  for (const NodeId node : sources) {
+    sources_by_kind.at(progress_.is_complete(node, segment) ? 1 : 0).push_back(node);
+  }
+  for (const std::vector<NodeId>& nodes : sources_by_kind) {
+    if (nodes.empty()) continue;
+    context_.send(nodes[nonce % nodes.size()],
+                  CopyPagesRequest{.nonce = nonce, .pages = {page, page}});
+  }
   return true;
 }
 
@@ -47,11 +55,9 @@ void GapReader::tick() {
 }
 
 void GapReader::handle(CopyPagesReply& reply) {
+  if (!reply.damaged_ranges.empty()) return;
   auto request = requests_.extract(reply.nonce);
-  if (!request || !reply.damaged_ranges.empty() ||
-      !covers_gaps(request.mapped().segment, reply.held)) {
-    return;
-  }
+  if (!request || !covers_gaps(request.mapped().segment, reply.held)) return;
   PROBE("pages.read_across_gap");
   request.mapped().on_history(reply.pages.empty() ? "" : std::move(reply.pages.front().history));
 }

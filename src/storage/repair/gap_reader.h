@@ -7,8 +7,9 @@
 
 namespace quorate {
 
-// T5: while no complete replica of a segment answers, obtains for a single read the versions that
-// the page may lack because of this node's gaps. It stores nothing.
+// T5: obtains for a single read the versions that the page may lack because of this node's gaps. It
+// stores nothing. Only the writer knows whether a complete replica answers it, and asks those
+// first.
 class GapReader {
  public:
   using HistoryHandler = absl::AnyInvocable<void(std::string history)>;
@@ -17,7 +18,7 @@ class GapReader {
             const ClusterProgress& progress)
       : context_(context), inventory_(inventory), progress_(progress) {}
 
-  // Returns the peers that hold the entries of the gaps, or none if a complete replica answers.
+  // Returns the peers that hold the entries of the gaps.
   [[nodiscard]] std::vector<NodeId> find_sources(SegmentId segment) const;
 
   // Returns false if there is no source.

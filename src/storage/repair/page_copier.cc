@@ -46,8 +46,11 @@ PageCopier::PageCopier(TransferContext& shared, const StorageOptions& options,
     : context_(shared.node),
       options_(options),
       database_(shared.database),
+      progress_(shared.progress),
       inventory_(inventory),
-      backfiller_(backfiller) {
+      backfiller_(backfiller),
+      copies_(database_.get_initial_copies()),
+      reopen_count_(database_.get_reopen_count()) {
   const std::size_t first_rank = context_.get_loop().generate_random() % kReplicaCount;
   for (std::size_t index = 0; index < kReplicaCount - 1; ++index) {
     streams_.emplace_back(*this, shared, first_rank + index);
@@ -58,6 +61,22 @@ void PageCopier::handle_membership_change() {
   for (auto& [transfer, sweep] : streams_) {
     if (!inventory_.contains(sweep.segment)) transfer.cancel_request();
   }
+  forget_invalid_copies();
+}
+
+void PageCopier::forget_copy(SegmentId segment) {
+  std::erase_if(copies_,
+                [&](const CopyProgress& copy) { return get_segment(copy.next_page) == segment; });
+}
+
+void PageCopier::forget_invalid_copies() {
+  if (std::exchange(reopen_count_, database_.get_reopen_count()) != database_.get_reopen_count()) {
+    copies_.clear();
+  }
+  std::erase_if(copies_, [&](const CopyProgress& copy) {
+    return copy.history_id != context_.get_history_guard().get_history_id() ||
+           !inventory_.get_gaps().contains(get_segment(copy.next_page));
+  });
 }
 
 std::uint64_t PageCopier::get_copied_bytes() const {
@@ -69,7 +88,13 @@ std::uint64_t PageCopier::get_copied_bytes() const {
 }
 
 void PageCopier::tick() {
-  bool may_start = true;
+  forget_invalid_copies();
+  // The first peer to report would otherwise be the source of every stream.
+  bool may_start =
+      context_.get_tick_count() > start_tick_ + kTicksPerHeartbeat ||
+      std::ranges::all_of(context_.get_placement().get_storage_nodes(), [&](NodeId node) {
+        return node == context_.get_self() || progress_.has_recent_report(node);
+      });
   for (Stream& stream : streams_) {
     stream.transfer.tick();
     if (stream.transfer.is_active() || !may_start) continue;
@@ -92,11 +117,26 @@ void PageCopier::start_sweep(Stream& stream) {
       return other.transfer.is_active() && other.sweep.segment == segment;
     };
     if (backfiller_.can_fill(gap) || std::ranges::any_of(streams_, is_sweeping)) continue;
-    stream.sweep = {.segment = segment,
-                    .closed_snapshot = gaps.lower_bound(segment)->second.closed_snapshot,
-                    .next_page = get_first_page(segment),
-                    .reopen_count = database_.get_reopen_count()};
+    const Sweep new_sweep{.segment = segment,
+                          .closed_snapshot = gaps.lower_bound(segment)->second.closed_snapshot,
+                          .next_page = get_first_page(segment),
+                          .reopen_count = database_.get_reopen_count(),
+                          .history_id = context_.get_history_guard().get_history_id()};
     next_segment_ = segment;
+    const auto copy = std::ranges::find(copies_, segment, [](const CopyProgress& progress) {
+      return get_segment(progress.next_page);
+    });
+    if (copy != copies_.end()) {
+      stream.sweep = new_sweep;
+      stream.sweep.next_page = copy->next_page;
+      stream.sweep.copied = copy->copied;
+      request_pages(stream);
+      if (stream.transfer.is_active()) {
+        PROBE("pages.continued_copy");
+        return;
+      }
+    }
+    stream.sweep = new_sweep;
     request_pages(stream);
     if (stream.transfer.is_active()) return;
   }
@@ -141,14 +181,21 @@ void PageCopier::advance_sweep(Stream& stream, const CopyPagesReply& reply) {
     return;
   }
   // D6: the directory may have lost copied versions that are above its floor.
-  if (sweep.reopen_count != database_.get_reopen_count()) {
+  if (sweep.reopen_count != database_.get_reopen_count() ||
+      sweep.history_id != context_.get_history_guard().get_history_id()) {
     transfer.cancel_request();
     return;
   }
+  forget_invalid_copies();
   if (get_segment(next_page) == segment) {
+    if (!transfer.has_unstored_pages() && sweep.next_page > get_first_page(segment)) {
+      forget_copy(segment);
+      copies_.push_back({sweep.next_page, sweep.copied, sweep.history_id});
+    }
     request_pages(stream);
     return;
   }
+  forget_copy(segment);
   inventory_.record_copy(segment, sweep.copied);
   if (!inventory_.is_complete(segment)) PROBE("pages.copied_from_several_peers");
   if (inventory_.get_gaps().empty()) {

@@ -24,6 +24,8 @@ class PageCopier {
   void handle_membership_change();
 
   [[nodiscard]] std::uint64_t get_copied_bytes() const;
+  // Returns the stored part of each unfinished sweep. Call tick first.
+  [[nodiscard]] const std::vector<CopyProgress>& get_copies() const { return copies_; }
 
   void tick();
   void handle(NodeId sender, const CopyPagesRequest& request);
@@ -43,6 +45,8 @@ class PageCopier {
     std::size_t damaged_reply_count = 0;
     // See PageDatabase::get_reopen_count.
     std::uint64_t reopen_count = 0;
+    // See CopyProgress.
+    std::uint32_t history_id = 0;
   };
 
   struct Stream {
@@ -53,7 +57,9 @@ class PageCopier {
     Sweep sweep;
   };
 
-  // Starts a sweep of the next segment that has a gap, a source and no other sweep.
+  void forget_copy(SegmentId segment);
+  void forget_invalid_copies();
+  // Starts or continues a sweep of the next segment that has a gap, a source and no other sweep.
   void start_sweep(Stream& stream);
   // Returns whether sweep still fills a gap if it continues at a replica that holds `held`.
   [[nodiscard]] bool is_source(const Sweep& sweep, Snapshot held) const;
@@ -63,9 +69,14 @@ class PageCopier {
   NodeContext& context_;
   const StorageOptions& options_;
   PageDatabase& database_;
+  const ClusterProgress& progress_;
   SegmentInventory& inventory_;
   const LogBackfiller& backfiller_;
   std::deque<Stream> streams_;
+  // At most one for each segment with a gap. All are of the opening of the store at reopen_count_.
+  std::vector<CopyProgress> copies_;
+  std::uint64_t reopen_count_;
+  std::uint64_t start_tick_ = context_.get_tick_count();
   // The segments take turns, so that one without an intact source does not block the others.
   SegmentId next_segment_ = 0;
 };

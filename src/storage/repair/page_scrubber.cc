@@ -15,6 +15,8 @@ namespace {
 // one is still read within a day. By default it reaches its maximum, 26 MB/s, after 10 GB.
 constexpr std::uint64_t kPassBytesPerStepByte = 4096;
 constexpr std::size_t kMaxStepFactor = 20;
+// Longer than the interval between the health requests of a node.
+constexpr std::uint64_t kHighRateTicks = 150;
 // A step can exceed its limit by one history. Only a longer one than this delays the next step.
 constexpr std::size_t kLongHistoryBytes = std::size_t{128} << 10U;
 // Further comparisons are dropped, and left to the next pass.
@@ -33,7 +35,20 @@ std::vector<PageFingerprint> compute_fingerprints(const std::vector<CopiedPage>&
 
 }  // namespace
 
+std::vector<SegmentId> PageScrubber::request_verification(MonotonicTime start_time) {
+  const Checkpoint& checkpoint = database_.get_checkpoint();
+  std::vector<SegmentId> segments;
+  for (const auto& [segment, time] : verification_times_) {
+    if (time >= start_time && checkpoint.is_complete(segment)) segments.push_back(segment);
+  }
+  if (segments != checkpoint.segments) {
+    high_rate_end_tick_ = context_.get_tick_count() + kHighRateTicks;
+  }
+  return segments;
+}
+
 std::size_t PageScrubber::get_step_bytes() const {
+  if (context_.get_tick_count() < high_rate_end_tick_) return kMaxStepFactor * min_step_bytes_;
   return std::clamp(pass_bytes_ / kPassBytesPerStepByte, min_step_bytes_,
                     kMaxStepFactor * min_step_bytes_);
 }
@@ -41,6 +56,8 @@ std::size_t PageScrubber::get_step_bytes() const {
 void PageScrubber::start_step() {
   const Checkpoint& checkpoint = database_.get_checkpoint();
   const std::vector<SegmentId>& segments = checkpoint.segments;
+  std::erase_if(verification_times_,
+                [&](const auto& entry) { return !checkpoint.is_complete(entry.first); });
   if (is_reading_ || segments.empty()) return;
   if (skipped_step_count_ > 0) {
     --skipped_step_count_;
@@ -60,9 +77,13 @@ void PageScrubber::start_step() {
   }
   is_reading_ = true;
   const PageRange range{std::max(*next_page_, get_first_page(*segment)), get_last_page(*segment)};
+  if (range.first == get_first_page(*segment)) segment_start_time_ = context_.get_time();
   scan_step(range, get_step_bytes(), [this, range](Result<Step> step) {
     is_reading_ = false;
     if (step) {
+      if (step->last_page == range.last) {
+        verification_times_[get_segment(range.first)] = segment_start_time_;
+      }
       next_page_ = get_next_page(step->last_page);
       skipped_step_count_ = step->byte_count / (get_step_bytes() + kLongHistoryBytes);
       pass_bytes_ += step->byte_count;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "protocol/node_context.h"
 #include "storage/pages/page_database.h"
 
@@ -16,6 +18,10 @@ class PageScrubber {
   [[nodiscard]] std::uint64_t get_scrubbed_bytes() const { return scrubbed_bytes_; }
   // Returns how often a peer had other contents for the same version of a page.
   [[nodiscard]] std::uint64_t get_mismatch_count() const { return mismatch_count_; }
+
+  // E7: returns the segments of which a scan that began at start_time or later has read every page.
+  // If another one is stored, the scan runs at its highest rate for a few seconds.
+  std::vector<SegmentId> request_verification(MonotonicTime start_time);
 
   // Has no effect while the previous step is running.
   void start_step();
@@ -39,6 +45,11 @@ class PageScrubber {
   std::size_t min_step_bytes_;
   // Absent before the first step.
   std::optional<PageId> next_page_;
+  // When the scan of the current segment began.
+  MonotonicTime segment_start_time_;
+  // The same for the last complete scan of each segment.
+  std::map<SegmentId, MonotonicTime> verification_times_;
+  std::uint64_t high_rate_end_tick_ = 0;
   bool is_reading_ = false;
   // The steps to leave out, because the previous one exceeded its byte limit.
   std::size_t skipped_step_count_ = 0;

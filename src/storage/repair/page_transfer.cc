@@ -9,6 +9,8 @@ namespace {
 
 constexpr std::uint64_t kMinTimeoutTicks = 25;
 constexpr std::uint64_t kMaxTimeoutTicks = 100;
+// After a membership change, no replica is a source until it has reported again (M6).
+constexpr std::uint64_t kMaxSourcelessTickCount = 150;
 // Keeps replicas that all lack a page from asking each other in a tight loop.
 constexpr Duration kSourceChangeDelay = std::chrono::milliseconds(100);
 // A batch below this fraction of the full size is not worth a file of its own in the last level.
@@ -20,7 +22,8 @@ void PageTransfer::request_pages(PageRange pages, const Snapshot& since, SourceF
   const Nonce nonce = context_.get_loop().generate_random();
   const MonotonicTime now = context_.get_time();
   request_ = {.message = {.nonce = nonce, .pages = pages, .since = since},
-              .is_source = std::move(is_source)};
+              .is_source = std::move(is_source),
+              .start_time = now};
   const std::optional<NodeId> source = choose_source();
   if (!source) return;
   request_->start_time = std::max(shared_.pacer.get_next_request_time(*source), next_request_time_);
@@ -53,8 +56,15 @@ std::optional<NodeId> PageTransfer::choose_source() {
       sources.push_back(node);
     }
   }
-  if (!sources.empty()) return sources[source_rank_ % sources.size()];
-  cancel_request();
+  if (!sources.empty()) {
+    request_->sourceless_tick_count = 0;
+    return sources[source_rank_ % sources.size()];
+  }
+  if (has_unstored_pages() && ++request_->sourceless_tick_count < kMaxSourcelessTickCount) {
+    request_->timeout_tick = context_.get_tick_count() + 1;
+  } else {
+    cancel_request();
+  }
   return std::nullopt;
 }
 

@@ -41,11 +41,13 @@ class PageTransfer {
                      std::move(on_reply)) {}
 
   // Requests the first of the pages that changed after `since`, in place of any active request. The
-  // request ends without a reply as soon as no replica passes is_source.
+  // request ends without a reply if no replica passes is_source: at once, or with unstored pages
+  // after a few seconds.
   void request_pages(PageRange pages, const Snapshot& since, SourceFilter is_source);
   // Also discards the pages that are not stored yet.
   void cancel_request();
   [[nodiscard]] bool is_active() const { return request_.has_value(); }
+  [[nodiscard]] bool has_unstored_pages() const { return !batch_->empty(); }
 
   // Sends the next request to another replica, after a pause.
   void change_source();
@@ -66,12 +68,14 @@ class PageTransfer {
     MonotonicTime send_time;
     // Absent until the request is sent.
     std::optional<std::uint64_t> timeout_tick;
+    // The ticks for which the request has had no source.
+    std::uint64_t sourceless_tick_count = 0;
   };
 
   [[nodiscard]] bool is_current(Nonce nonce) const {
     return request_ && request_->message.nonce == nonce;
   }
-  // Ends the request if it has no source.
+  // Postpones or ends the request if it has no source.
   std::optional<NodeId> choose_source();
   void send_request();
   void store_batch(const CopyPagesReply& reply);

@@ -68,10 +68,13 @@ void ReplicaQuarantine::tick(bool has_quorum) {
     return;
   }
   const bool has_snapshots = !status_.snapshot_names.empty();
-  if (has_quorum && (has_snapshots || is_non_voter_)) probe_.send_request_if_due();
+  if (has_quorum && (has_snapshots || is_non_voter_)) {
+    probe_.send_request_if_due(has_snapshots ? std::optional(snapshot_time_) : std::nullopt);
+  }
   // Until a writer runs, the operator may still notice that disks of a discarded history started.
   if (has_snapshots && has_heard_writer_ && context_.get_tick_count() >= retry_tick_ &&
-      probe_.find_healthy_version() == context_.get_placement().get_version()) {
+      probe_.find_healthy_version() == context_.get_placement().get_version() &&
+      probe_.has_verified_pages(snapshot_time_)) {
     remove_last_snapshot();
   }
 }
@@ -100,6 +103,7 @@ void ReplicaQuarantine::create_snapshot() {
     PROBE("quarantine.created_snapshot");
     spdlog::warn("quarantined the disk as {}, because a later membership releases its data", name);
     status_.snapshot_names.push_back(name);
+    snapshot_time_ = context_.get_time();
     adopt();
   });
 }

@@ -17,7 +17,7 @@ struct QuarantineStatus {
 };
 
 // E7: keeps a snapshot of the disk from before each membership that erases a log or a segment of
-// this node, until there is proof that other nodes hold them.
+// this node, until there is proof that other nodes hold them, and have read every page since.
 class ReplicaQuarantine {
  public:
   ReplicaQuarantine(NodeContext& context, DiskSnapshots& snapshots, const WriteAheadLog& wal,
@@ -52,6 +52,8 @@ class ReplicaQuarantine {
   const PageDatabase& database_;
   HealthProbe probe_;
   QuarantineStatus status_;
+  // When the last snapshot was created, or the snapshots were loaded.
+  MonotonicTime snapshot_time_ = context_.get_time();
   // Set while status_.is_creating_snapshot.
   Task adopt_;
   std::uint64_t idle_wal_tick_count_ = 0;

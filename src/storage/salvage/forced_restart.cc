@@ -1,6 +1,7 @@
 #include "storage/salvage/forced_restart.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "protocol/placement.h"
 
@@ -15,6 +16,8 @@ constexpr Epoch kEpochMargin = 4096;
 struct PresentLog {
   std::size_t replica_count = 0;
   bool has_contents = false;
+  bool has_intact_replica = false;
+  Epoch promised_epoch = 0;
   // The one with the highest last position, and its node.
   LogSummary longest;
   NodeId holder{};
@@ -32,6 +35,8 @@ PresentLogs find_present_logs(const DiskSummaries& disks) {
       ++log.replica_count;
       // A damaged disk may still hold the start of the log.
       log.has_contents |= !replica.is_empty || replica.last.index > 0;
+      log.has_intact_replica |= !replica.is_empty;
+      log.promised_epoch = std::max(log.promised_epoch, replica.promised_epoch);
       if (replica.last.index == 0) continue;
       log.base_index = std::min(replica.base.index, log.base_index.value_or(replica.base.index));
       if (replica.last > log.longest.last) {
@@ -49,6 +54,48 @@ LogPositions find_held_positions(const DiskSummaries& disks) {
     std::ranges::transform(held, disk.held_positions, held.begin(), std::ranges::max);
   }
   return held;
+}
+
+ForcedRestartList find_longest_list(const DiskSummaries& disks) {
+  ForcedRestartList list;
+  for (const auto& [node, disk] : disks) {
+    if (disk.forced_restarts.restarts.size() > list.restarts.size()) list = disk.forced_restarts;
+  }
+  return list;
+}
+
+// R6: a restart that has reached too few nodes has led to no entry, and the others may have
+// committed since. It is replaced by one that discards nothing, because a list must grow.
+void revoke_unused_restart(ForcedRestartList& list, const DiskSummaries& disks) {
+  if (list.restarts.empty()) return;
+  ForcedRestart& restart = list.restarts.back();
+  const LogPositions held = find_held_positions(disks);
+  const auto would_be_fenced = [&](const DiskSummary& disk) {
+    return disk.forced_restarts.restarts != list.restarts &&
+           restart.discards_any_entry(
+               disk.page_bound.raise_positions(disk.held_positions, restart));
+  };
+  if (std::ranges::max(held).epoch < restart.boundary_epoch &&
+      std::ranges::any_of(std::views::values(disks), would_be_fenced)) {
+    restart.last_positions.fill({restart.boundary_epoch, std::numeric_limits<LogIndex>::max()});
+  }
+}
+
+std::vector<NodeId> find_excluded_nodes(const Membership& membership, const DiskSummaries& disks) {
+  std::vector<NodeId> nodes;
+  for (const Member& member : membership.members) {
+    if (!member.info.slot && !disks.contains(member.info.id)) nodes.push_back(member.info.id);
+  }
+  return nodes;
+}
+
+std::vector<Slot> find_damaged_logs(const PresentLogs& logs) {
+  std::vector<Slot> slots;
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    if (!logs.at(slot).has_intact_replica && logs.at(slot).promised_epoch > 0)
+      slots.push_back(slot);
+  }
+  return slots;
 }
 
 const std::string& get_name(const Membership& membership, NodeId node) {
@@ -202,8 +249,7 @@ Result<void> check_dependencies(const Membership& membership, const PresentLogs&
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     const LogPosition last = restart.last_positions.at(slot);
     for (const PresentLog& log : logs) {
-      const LogIndex dependency = log.longest.last_closed_header.dependencies[slot];
-      if (dependency > last.index) {
+      if (!can_contain_dependency(last, log.longest.last_closed_header.get_dependency(slot))) {
         return make_dependency_refusal(membership, log.holder, log.longest.slot);
       }
     }
@@ -229,15 +275,15 @@ Failure make_quorum_refusal(std::size_t remaining_count, const std::string& subj
       remaining_count, subject, kQuorum));
 }
 
-Snapshot find_available_entries(const DiskSummaries& disks) {
+LogPositions find_available_entries(const DiskSummaries& disks) {
   const PresentLogs logs = find_present_logs(disks);
   const LogPositions held = find_held_positions(disks);
-  Snapshot available;
+  LogPositions available;
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
     const LogSummary& log = logs.at(slot).longest;
     // A page store that has applied a later epoch may have other entries than the unchosen ones.
-    available[slot] =
-        held.at(slot).epoch > log.last.epoch ? log.history.chosen_index : log.last.index;
+    const LogPosition chosen{log.history.get_last_chosen_epoch().epoch, log.history.chosen_index};
+    available.at(slot) = held.at(slot).epoch > log.last.epoch ? chosen : log.last;
   }
   return available;
 }
@@ -245,12 +291,12 @@ Snapshot find_available_entries(const DiskSummaries& disks) {
 Result<ForcedRestartPlan> plan_forced_restart(const Membership& membership,
                                               const DiskSummaries& disks, std::uint64_t id,
                                               const ColdLogCheck& count_cold_entries) {
-  ForcedRestartList list;
+  ForcedRestartList list = find_longest_list(disks);
+  revoke_unused_restart(list, disks);
   ForcedRestart restart{.membership_version = membership.version, .id = id};
   LogPositions held = find_held_positions(disks);
   Epoch highest_epoch = std::ranges::max(held).epoch;
   for (const auto& [node, disk] : disks) {
-    if (disk.forced_restarts.restarts.size() > list.restarts.size()) list = disk.forced_restarts;
     highest_epoch = std::max(highest_epoch, disk.page_bound.epoch);
     for (const LogSummary& replica : disk.logs) {
       highest_epoch = std::max(highest_epoch, replica.promised_epoch);
@@ -265,16 +311,48 @@ Result<ForcedRestartPlan> plan_forced_restart(const Membership& membership,
   TRY(check_histories(membership, logs, disks));
   TRY(check_segments(Placement(membership), logs, disks, count_cold_entries));
   TRY(check_dependencies(membership, logs, disks, restart));
-  for (const Member& member : membership.members) {
-    if (!member.info.slot && !disks.contains(member.info.id)) {
-      restart.excluded_nodes.push_back(member.info.id);
-    }
-  }
+  restart.excluded_nodes = find_excluded_nodes(membership, disks);
   for (const auto& [node, disk] : disks) {
     held = disk.page_bound.raise_positions(held, restart);
   }
   list.restarts.push_back(std::move(restart));
-  return ForcedRestartPlan{std::move(list), held};
+  return ForcedRestartPlan{std::move(list), held, find_damaged_logs(logs)};
+}
+
+std::optional<ForcedRestartPlan> find_interrupted_restart(const Membership& membership,
+                                                          const DiskSummaries& disks) {
+  ForcedRestartPlan plan{.list = find_longest_list(disks)};
+  if (plan.list.restarts.empty()) return std::nullopt;
+  const ForcedRestart& restart = plan.list.restarts.back();
+  const PresentLogs logs = find_present_logs(disks);
+  if (restart.membership_version != membership.version ||
+      restart.excluded_nodes != find_excluded_nodes(membership, disks)) {
+    return std::nullopt;
+  }
+  const auto awaits_restart = [&](const LogSummary& replica) {
+    return logs.at(replica.slot).longest.last.epoch < restart.boundary_epoch;
+  };
+  const std::span earlier_restarts(plan.list.restarts.begin(), plan.list.restarts.end() - 1);
+  bool is_interrupted = false;
+  std::size_t holder_count = 0;
+  for (const auto& [node, disk] : disks) {
+    if (disk.forced_restarts.restarts == plan.list.restarts) {
+      ++holder_count;
+      continue;
+    }
+    const LogPositions held = disk.page_bound.raise_positions(disk.held_positions, restart);
+    // A log that has restarted shows that the node took part with another disk.
+    if (!std::ranges::equal(disk.forced_restarts.restarts, earlier_restarts) ||
+        !std::ranges::all_of(disk.logs, awaits_restart)) {
+      return std::nullopt;
+    }
+    is_interrupted |= restart.discards_any_entry(held);
+    std::ranges::transform(held, plan.held_positions, plan.held_positions.begin(),
+                           std::ranges::max);
+  }
+  // Fewer holders fence no node (R6), so the others may have acknowledged commits since.
+  if (!is_interrupted || holder_count < kQuorum) return std::nullopt;
+  return plan;
 }
 
 bool keeps_all_entries(const ForcedRestartPlan& plan, const DiskSummaries& disks,

@@ -40,13 +40,16 @@ struct ForcedRestartPlan {
   ForcedRestartList list;
   // The last entries that any participant held. Those that the restart does not keep are erased.
   LogPositions held_positions;
+  // The used logs of which no participant has an intact replica. They may have had any later
+  // entries.
+  std::vector<Slot> damaged_logs;
 };
 
 [[nodiscard]] Failure make_restart_refusal(const std::string& reason);
 [[nodiscard]] Failure make_quorum_refusal(std::size_t remaining_count, const std::string& subject);
 
-// Returns the entries up to the highest last position of each log.
-[[nodiscard]] Snapshot find_available_entries(const DiskSummaries& disks);
+// Returns the last entry of each log that a restart can keep.
+[[nodiscard]] LogPositions find_available_entries(const DiskSummaries& disks);
 
 // Returns how many of the entries after `previous` one read of node's cold log yields.
 using ColdLogCheck = std::function<Result<LogIndex>(NodeId node, EntryId previous)>;
@@ -59,6 +62,11 @@ Result<ForcedRestartPlan> plan_forced_restart(
     const ColdLogCheck& count_cold_entries = [](NodeId /*node*/, EntryId /*previous*/) {
       return 0;
     });
+
+// Returns the plan of the last forced restart again, if disks are its participants and the logs
+// still wait for one of them to erase the entries that it discards.
+[[nodiscard]] std::optional<ForcedRestartPlan> find_interrupted_restart(
+    const Membership& membership, const DiskSummaries& disks);
 
 // Returns whether plan, which was made from disks, keeps every entry of another disk.
 [[nodiscard]] bool keeps_all_entries(const ForcedRestartPlan& plan, const DiskSummaries& disks,

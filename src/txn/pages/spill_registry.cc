@@ -17,6 +17,7 @@ constexpr std::size_t kPagesPerEntry = 256;
 // A load adds several entries per round trip, so the list would grow if a commit removed only one.
 constexpr std::size_t kMaxRemovedEntryCount = 64;
 // A slow replica must not stop large transactions. If this is not enough, it gets a gap.
+// A registration of less than a full spill waits for its share of this.
 constexpr std::uint64_t kMaxLagWaitTicks = 50;
 
 Result<void> free_pages(PageTransaction& transaction, TreeId list, std::span<const PageId> pages) {
@@ -54,12 +55,14 @@ void SpillRegistry::record_replica_lag() {
   lag_end_tick_ = services_.writer.get_context().get_tick_count() + 2 * kTicksPerHeartbeat;
 }
 
-void SpillRegistry::wait_for_lagging_replicas() const {
+void SpillRegistry::wait_for_lagging_replicas(std::size_t page_count) const {
   Writer& writer = services_.writer;
   const NodeContext& context = writer.get_context();
   if (context.get_tick_count() >= lag_end_tick_) return;
   PROBE("txn.waited_for_lagging_replica");
-  const std::uint64_t timeout_tick = context.get_tick_count() + kMaxLagWaitTicks;
+  const std::uint64_t timeout_tick =
+      context.get_tick_count() +
+      kMaxLagWaitTicks * std::min(page_count, get_spill_page_count()) / get_spill_page_count();
   ClientFiber(writer).wait_until(writer.get_progress_waiters(), [&] {
     return context.get_tick_count() >= std::min(lag_end_tick_, timeout_tick);
   });
@@ -73,7 +76,7 @@ Result<void> SpillRegistry::register_pages(TreeId commit_marker, const std::vect
         get_spilled_page_tree(get_writer_epoch().slot, next_list_index_++ % kSpillListsPerSlot);
   }
   const TreeId list = marker->second;
-  wait_for_lagging_replicas();
+  wait_for_lagging_replicas(pages.size());
   return Runner(services_).run_prerequisite([&](PageTransaction& transaction) -> Result<void> {
     // F2: after a lost epoch, another process may have allocated the same ids for live pages.
     if (services_.writer.get_pipeline().get_recovery_count() != recovery_count) {

@@ -49,7 +49,7 @@ class SpillRegistry {
     std::optional<SpillEntry> spill;
   };
 
-  void wait_for_lagging_replicas() const;
+  void wait_for_lagging_replicas(std::size_t page_count) const;
   [[nodiscard]] WriterEpoch get_writer_epoch() const;
   [[nodiscard]] bool is_reclaimable(const SpillEntry& entry) const;
   Result<std::optional<ListEntry>> find_reclaimable_entry(Transaction& transaction,

@@ -4,7 +4,7 @@ namespace quorate::simulation {
 namespace {
 
 DiskSummaries collect_disks(SimulatedCluster& cluster, const std::vector<NodeId>& participants,
-                            const Snapshot& available) {
+                            const LogPositions& available) {
   DiskSummaries disks;
   for (const NodeId node : participants) {
     disks[node] = cluster.find_storage(node)->storage_node.get_disk_summary(available).value_or(
@@ -43,11 +43,12 @@ Result<void> execute_restart(SimulatedCluster& cluster, const std::vector<NodeId
 
 Result<ForcedRestartPlan> plan_restart(SimulatedCluster& cluster,
                                        const std::vector<NodeId>& participants) {
-  const Snapshot available = find_available_entries(collect_disks(cluster, participants, {}));
+  const LogPositions available = find_available_entries(collect_disks(cluster, participants, {}));
   const StorageNode& first = cluster.find_storage(participants.front())->storage_node;
-  return plan_forced_restart(first.get_placement().get_membership(),
-                             collect_disks(cluster, participants, available),
-                             cluster.find_process(participants.front())->loop.generate_random());
+  return plan_forced_restart(
+      first.get_placement().get_membership(), collect_disks(cluster, participants, available),
+      create_restart_id(/*secret_fingerprint=*/0,
+                        cluster.find_process(participants.front())->loop.generate_random()));
 }
 
 std::string force_restart(SimulatedCluster& cluster, const std::vector<NodeId>& participants,

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "storage/pages/page_keys.h"
+#include "tests/simulation/cluster/forced_restart.h"
 #include "tests/simulation/scenarios/log_scenario.h"
 
 namespace quorate::simulation {
@@ -140,6 +141,37 @@ TEST_F(StaggeredCopiesTest, ReplicasOfAnEarlierEpochHeedTheDependency) {
   restore_staggered_copies();
   restore_images(earliest_images);
   expect_refusal_with_late_witnesses();
+}
+
+// The copies of log 0 end in an aborted entry, at the index of the marker on which its rival
+// depends.
+TEST_F(StaggeredCopiesTest, AbortedEntryDoesNotSatisfyADependencyOnItsMarker) {
+  const NodeId holder = get_storage_id(0);
+  DeviceImages images = commit_after_copying_disks(0);
+  const std::vector<RuleId> rules = {drop<AppendRequest>({kWriterA}, get_other_storage({holder})),
+                                     drop<CopyLogReply>({holder}, kAnyNode)};
+  start(kWriterA, plan_increment({kX, kY}));
+  wait_for_message<AppendRequest>({kWriterA});
+  run_for(20ms);
+  crash({kWriterA, holder});
+  images.at(holder) = get_cluster().get_device(holder).image;
+  commit(kWriterB, plan_increment({kX, kZ}));
+  run_for(100ms);
+  crash(get_cluster().get_all_nodes());
+  remove_rules(rules);
+  for (const NodeId node : witnesses_) {
+    images.at(node).files = get_cluster().get_device(node).image.files;
+  }
+  restore_images(images);
+  expect_refusal_with_late_witnesses();
+
+  crash({kWriterB});
+  ASSERT_EQ(force_restart(get_cluster(), get_storage()), "");
+  restart({kWriterB});
+  wait_until_ready({kWriterB});
+  EXPECT_EQ(read_number(kWriterB, kX), 2);
+  EXPECT_EQ(read_number(kWriterB, kY), 1);
+  EXPECT_EQ(read_number(kWriterB, kZ), 0);
 }
 
 // Nodes 0 to 5 include exactly three replicas of each log that the witnesses hold.

@@ -51,6 +51,33 @@ TEST_F(DamagedSalvageTest, UsedLogWithoutAnyEntryIsRefused) {
   EXPECT_THAT(salvage_volume({kSurvivor}), testing::HasSubstr("replica of log 0 is empty"));
 }
 
+TEST_F(DamagedSalvageTest, LogWhoseFirstEntriesAreDamagedIsReportedAsLost) {
+  constexpr Slot kSlot = 1;
+  commit(kWriterB, plan_increment({kX}));
+  run_for(100ms);
+  crash(get_cluster().get_all_nodes(), CrashKind::kPowerLoss);
+  disable_history_checks();
+  DeviceImage& image = get_cluster().get_device(kSurvivor).image;
+  image.store_entries.clear();
+  std::string& file = image.files.begin()->second;
+  const LogEntry marker{.header = {.position = {1, 1}, .kind = EntryKind::kOpenMarker}};
+  // The record up to the low-water mark, which is random.
+  constexpr std::size_t kPrefixBytes = 7 + kSlotCount;
+  const std::size_t offset = file.find(
+      encode(WalRecord(LogEntryRecord{.slot = kSlot, .entry = marker})).substr(0, kPrefixBytes));
+  ASSERT_NE(offset, std::string::npos);
+  file.at(offset) ^= 1;
+  wipe(get_other_storage({kSurvivor}));
+  restart(get_cluster().get_storage_nodes());
+  run_for(2s);
+
+  const auto plan = plan_restart(get_cluster(), get_cluster().get_storage_nodes());
+  ASSERT_TRUE(plan) << plan.error()->message;
+  EXPECT_EQ(plan->list.restarts.back().last_positions.at(kSlot).index, 0);
+  EXPECT_THAT(plan->damaged_logs, testing::Contains(kSlot));
+  EXPECT_THAT(plan->damaged_logs, testing::Not(testing::Contains(kSlotCount - 1)));
+}
+
 // The parameter is a seed.
 class RandomSalvageTest : public SalvageScenario, public testing::WithParamInterface<int> {
  protected:

@@ -95,6 +95,20 @@ TEST(WalRecordTest, FrameHasAFormatVersionThatEarlierBuildsRefuse) {
   EXPECT_GT(frame.at(kVersionOffset), 2);
 }
 
+TEST(WalRecordTest, DependencyEpochsFollowTheReleasedFieldsOfAHeader) {
+  EntryHeader header{.position = {.epoch = 2, .index = 3}, .kind = EntryKind::kCommit};
+  header.dependencies[1] = 4;
+  std::string expected = encode(header);
+  header.dependency_epochs.at(1) = 5;
+  expected.at(2) = '\x42';
+  expected += encode(header.dependency_epochs);
+  ASSERT_EQ(encode(header), expected);
+
+  const EntryHeader decoded = decode<EntryHeader>(expected).value();
+  EXPECT_EQ(decoded.kind, EntryKind::kCommit);
+  EXPECT_EQ(decoded.get_dependency(1), (LogPosition{.epoch = 5, .index = 4}));
+}
+
 TEST(WalRecordTest, ForcedRestartListKeepsItsStoredBytes) {
   const ForcedRestart restart{.last_positions = {{{.epoch = 2, .index = 4}}},
                               .boundary_epoch = 5,

@@ -10,7 +10,6 @@ reads the log waits 0.5 s before each entry above 8 MiB, so it gets at most two 
 
 Trigger: those two failures of 1 s. The control omits them.
 
-Depends on timing.
 """
 import argparse
 import concurrent.futures

@@ -5,7 +5,6 @@ marker at the same index, and claims the same parcel. Of nine nodes, the other r
 copied before that, and storage-7 to storage-9 after it. The cluster restarts from all copies, and
 then from storage-1 and storage-7 alone. The aborted entry satisfies the dependency on the marker.
 Expected: a refusal, or at most one claim. --control copies storage-1 before that entry too.
-Depends on timing.
 """
 import argparse
 import contextlib
