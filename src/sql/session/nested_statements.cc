@@ -111,8 +111,10 @@ class SnapshotScope {
 };
 
 // A cursor that calls a volatile routine counts as a writing statement, but cannot write.
-bool is_fetching_before_first_write(const SessionContext& context) {
-  return context.settings.get_isolation() == IsolationLevel::kReadCommitted &&
+bool is_fetching_before_first_write(const SessionContext& context,
+                                    const TransactionController& transactions) {
+  return !transactions.has_locking_statement() &&
+         context.settings.get_isolation() == IsolationLevel::kReadCommitted &&
          context.is_reading_portal && !context.is_one_shot() && !context.used_trees.has_writes() &&
          context.transaction->get_write_count() == 0 &&
          context.get_catalog() == context.transaction_state.execution.snapshot_catalog;
@@ -243,23 +245,21 @@ bool NestedStatementExecutor::lacks_own_snapshot() const {
 // validates the reads.
 Result<std::unique_ptr<Transaction>> NestedStatementExecutor::open_snapshot_after_lock(
     const CachedPlan* plan) {
-  const SessionLocks* const locks = context_.find_locks();
-  if (locks == nullptr || plan == nullptr || !plan->plan->uses_snapshot() || !lacks_own_snapshot())
-    return nullptr;
+  if (plan == nullptr || !plan->plan->uses_snapshot() || !lacks_own_snapshot()) return nullptr;
   ExecutionState& execution = context_.transaction_state.execution;
-  if (snapshot_depth_ == 0 && !transactions_.renews_snapshot() &&
-      !is_fetching_before_first_write(context_)) {
+  const SessionLocks* const locks = context_.find_locks();
+  const bool is_fetching = is_fetching_before_first_write(context_, transactions_);
+  if (snapshot_depth_ == 0 && !transactions_.renews_snapshot() && !is_fetching) {
     if (!execution.has_new_lock) return nullptr;
     // Keeps handle_new_lock from replacing the snapshot under the enclosing statement.
     execution.has_read_tables = true;
     TRY(transactions_.handle_new_lock());
     return nullptr;
   }
-  // The snapshot of a cursor can also precede a lock of an earlier statement.
-  if (!execution.has_new_lock && locks->is_unused()) return nullptr;
-  const std::unique_ptr<Transaction> transaction =
-      TRY(context_.independent_runner->begin({.is_strong = true}));
-  return transaction->copy_snapshot();
+  // The snapshot of a cursor can also precede a lock of an earlier statement, or its fetch.
+  const bool has_lock = execution.has_new_lock || (locks != nullptr && !locks->is_unused());
+  if (!has_lock && !is_fetching) return nullptr;
+  return transactions_.open_current_snapshot(/*may_share_sync_point=*/!has_lock);
 }
 
 Result<void> NestedStatementExecutor::check_for_interrupt() {
@@ -341,7 +341,7 @@ Result<void> NestedStatementExecutor::start_portal(const std::shared_ptr<CachedP
                : executor_.start_portal(portal, /*is_standalone=*/false);
   }
   if (plan && plan->plan->uses_snapshot() && lacks_own_snapshot() && snapshot_depth_ == 0 &&
-      !is_fetching_before_first_write(context_)) {
+      !is_fetching_before_first_write(context_, transactions_)) {
     TRY(transactions_.begin_embedded_query());
   }
   if (plan && !plan->plan->is_writing) return start_inline_query(plan, portal);
