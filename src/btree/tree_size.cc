@@ -5,38 +5,83 @@
 namespace quorate {
 namespace {
 
+// In a sample, the pages after this many right links of one child are not counted.
+constexpr std::size_t kMaxSampledLinkCount = 64;
+
 // Pages of one level, each of which stands for weight pages.
 struct LevelSample {
-  std::vector<PageHandle> pages;
+  // Leaves are only counted.
+  std::vector<PageHandle> inner_pages;
+  std::size_t page_count = 0;
+  std::size_t entry_count = 0;
   double weight = 1;
+
+  void add_page(PageHandle page) {
+    ++page_count;
+    entry_count += page.image->get_entry_count();
+    if (!page.image->is_leaf()) inner_pages.push_back(std::move(page));
+  }
 };
 
-Result<LevelSample> sample_children(TreeReader& source, const LevelSample& parents) {
-  std::vector<PageId> children;
-  for (const PageHandle& parent : parents.pages) {
-    for (std::size_t index = 0; index < parent.image->get_entry_count(); ++index) {
-      children.push_back(TRY(get_child(*parent.image, index)));
+// The pages that a split has added are not children until their separators have been posted. So a
+// child stands for all pages up to the next separator.
+struct Child {
+  PageId page = PageId::kNone;
+  // The high key of the previous page.
+  std::string low_key;
+  // Empty for the last child of a level.
+  std::optional<std::string_view> end_key;
+};
+
+Result<std::vector<Child>> list_children(std::span<const PageHandle> parents) {
+  std::vector<Child> children;
+  for (const PageHandle& parent : parents) {
+    const Page& image = *parent.image;
+    for (std::size_t index = 0; index < image.get_entry_count(); ++index) {
+      Child& child = children.emplace_back(Child{.page = TRY(get_child(image, index))});
+      if (index + 1 < image.get_entry_count()) {
+        child.end_key = image.get_key(index + 1);
+      } else if (image.get_right_sibling() != PageId::kNone) {
+        child.end_key = image.get_high_key();
+      }
     }
   }
-  if (children.empty()) return make_error(ErrorCode::kUndefinedObject, "the tree has been dropped");
-  std::vector<PageId> ids(std::min(children.size(), kSizeSamplePageCount));
-  for (std::size_t index = 0; index < ids.size(); ++index) {
-    ids[index] = children[index * children.size() / ids.size()];
-  }
+  return children;
+}
+
+// Adds the page of each of children to sample, and returns the right siblings that are no children.
+Result<std::vector<Child>> read_children(TreeReader& source, std::span<const Child> children,
+                                         LevelSample& sample) {
+  std::vector<PageId> ids(children.size());
+  std::ranges::transform(children, ids.begin(), &Child::page);
   source.prefetch_pages(ids);
-  LevelSample sample{.weight = parents.weight * static_cast<double>(children.size()) /
-                               static_cast<double>(ids.size())};
-  for (const PageId first_id : ids) {
-    // The pages that a split has added are not children until their separators have been posted.
-    // The children of the next parent are known only if the whole level is.
-    std::string_view low_key;
-    for (PageId id = first_id; id != PageId::kNone;) {
-      const Page& page = *sample.pages.emplace_back(TRY(source.read_page(id))).image;
-      id = page.get_right_sibling();
-      if (sample.weight > 1 || std::ranges::count(ids, id) > 0) break;
-      // The links of a damaged tree can form a cycle.
-      if (page.get_high_key() <= std::exchange(low_key, page.get_high_key())) break;
+  std::vector<Child> siblings;
+  for (const Child& child : children) {
+    PageHandle page = TRY(source.read_page(child.page));
+    const std::string_view high_key = page.image->get_high_key();
+    // The links of a damaged tree can form a cycle.
+    if (page.image->get_right_sibling() != PageId::kNone && high_key > child.low_key &&
+        (!child.end_key || high_key < *child.end_key)) {
+      siblings.push_back({page.image->get_right_sibling(), std::string(high_key), child.end_key});
     }
+    sample.add_page(std::move(page));
+  }
+  return siblings;
+}
+
+Result<LevelSample> sample_children(TreeReader& source, const LevelSample& parents) {
+  const std::vector<Child> children = TRY(list_children(parents.inner_pages));
+  if (children.empty()) return make_error(ErrorCode::kUndefinedObject, "the tree has been dropped");
+  std::vector<Child> selected(std::min(children.size(), kSizeSamplePageCount));
+  for (std::size_t index = 0; index < selected.size(); ++index) {
+    selected[index] = children[index * children.size() / selected.size()];
+  }
+  LevelSample sample{.weight = parents.weight * static_cast<double>(children.size()) /
+                               static_cast<double>(selected.size())};
+  for (std::size_t link_count = 0;
+       !selected.empty() && (sample.weight <= 1 || link_count <= kMaxSampledLinkCount);
+       ++link_count) {
+    selected = TRY(read_children(source, selected, sample));
   }
   return sample;
 }
@@ -44,15 +89,16 @@ Result<LevelSample> sample_children(TreeReader& source, const LevelSample& paren
 }  // namespace
 
 Result<TreeSize> estimate_tree_size(TreeReader& source, TreeId tree) {
-  LevelSample level{.pages = {TRY(source.read_page(tree))}};
+  PageHandle root = TRY(source.read_page(tree));
+  int height = root.image->get_level();
+  LevelSample level;
+  level.add_page(std::move(root));
   TreeSize size{.page_count = 1};
-  for (int height = level.pages.front().image->get_level(); height > 0; --height) {
+  for (; height > 0; --height) {
     level = TRY(sample_children(source, level));
-    size.page_count += level.weight * static_cast<double>(level.pages.size());
+    size.page_count += level.weight * static_cast<double>(level.page_count);
   }
-  for (const PageHandle& leaf : level.pages) {
-    size.entry_count += level.weight * static_cast<double>(leaf.image->get_entry_count());
-  }
+  size.entry_count = level.weight * static_cast<double>(level.entry_count);
   return size;
 }
 

@@ -224,8 +224,9 @@ Result<Runner::Outcome> Runner::execute_on_pages(const TransactionOptions& optio
                             std::ranges::any_of(prepared.attempt->altered_trees, [](TreeId tree) {
                               return tree != kBarrierTree && tree != kUnversionedBarrierTree;
                             });
-  // This releases its snapshot. It also lets its spilled pages be freed once this attempt has lost.
-  if (!may_resubmit) transaction.reset();
+  // This releases its snapshot. It would also let spilled pages be freed (F1), but try_commit can
+  // suspend before it submits their attempt, and submit it twice.
+  if (!may_resubmit && !prepared.attempt->has_spilled) transaction.reset();
   writer_.get_monitor().allow_preemption();
   const auto check_overtaking = [&]() -> std::optional<Outcome> {
     // A speculation that has ended meanwhile has not checked its reads (W9).

@@ -225,9 +225,13 @@ class Runner final : public TransactionRunner, private RowTransaction::LookupObs
   RetryState create_retry_state(TurnKind kind);
 
   // Submits prepared unless check returns an outcome. check is called under the writer's lock,
-  // possibly on another thread. Afterwards the fiber may hold that lock or not.
+  // possibly on another thread. Afterwards the fiber may hold that lock or not. A transaction that
+  // has spilled must exist until this returns (F1).
   Result<Outcome> try_commit(PreparedAttempt& prepared, RetryState& retry_state,
                              absl::FunctionRef<std::optional<Outcome>()> check);
+  // Like try_commit, but adds no separators.
+  Result<Outcome> commit_attempt(PreparedAttempt& prepared, RetryState& retry_state,
+                                 absl::FunctionRef<std::optional<Outcome>()> check);
   // Returns nullopt if it has submitted prepared. Requires the writer's lock, and does not suspend.
   std::optional<Outcome> try_submit(PreparedAttempt& prepared, RetryState& retry_state);
   // Requires a submitted attempt. If that has no writes, it can commit ahead of predecessors.

@@ -4,6 +4,7 @@
 
 #include "base/probe.h"
 #include "txn/feed/lane_appender.h"
+#include "txn/pages/separator_sample.h"
 #include "txn/runner.h"
 
 namespace quorate {
@@ -35,6 +36,35 @@ bool has_quorums(const WriterHealth& health, const WriteSet& write_set,
 
 Result<Runner::Outcome> Runner::try_commit(PreparedAttempt& prepared, RetryState& retry_state,
                                            absl::FunctionRef<std::optional<Outcome>()> check) {
+  const std::optional<PreparedAttempt> sample =
+      prepare_separator_sample(services_, fiber_, prepared);
+  if (!sample) return commit_attempt(prepared, retry_state, check);
+
+  PROBE("txn.sampled_separators");
+  const PagePins pins = std::move(prepared.pins);
+  const std::size_t split_count = prepared.splits.size();
+  std::ranges::copy(sample->splits, std::back_inserter(prepared.splits));
+  std::ranges::copy(sample->attempt->pages, std::back_inserter(prepared.attempt->pages));
+  std::ranges::sort(prepared.attempt->pages, {}, &PageAccess::page);
+  Outcome outcome = TRY(commit_attempt(prepared, retry_state, check));
+  if (outcome.kind == Outcome::Kind::kCommitted) return outcome;
+
+  // A conflict on an inner page must not cost the load.
+  const auto is_sampled = [&](PageId page) {
+    return sample->attempt->find_access(page) != nullptr;
+  };
+  prepared.attempt = std::make_shared<Attempt>(static_cast<const WriteSet&>(*prepared.attempt));
+  auto& pages = prepared.attempt->pages;
+  pages.erase(std::ranges::remove_if(pages, is_sampled, &PageAccess::page).begin(), pages.end());
+  prepared.splits.resize(split_count);
+  outcome.write_set = prepared.attempt;
+  if (std::ranges::none_of(outcome.get_lost_pages(), is_sampled)) return outcome;
+  PROBE("txn.dropped_separator_sample");
+  return commit_attempt(prepared, retry_state, check);
+}
+
+Result<Runner::Outcome> Runner::commit_attempt(PreparedAttempt& prepared, RetryState& retry_state,
+                                               absl::FunctionRef<std::optional<Outcome>()> check) {
   using enum Outcome::Kind;
   const Attempt& attempt = *prepared.attempt;
   const Predecessors predecessors = attempt.has_writes() ? Predecessors() : attempt.predecessors;

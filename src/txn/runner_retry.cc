@@ -6,6 +6,7 @@
 
 #include "btree/contention_split.h"
 #include "txn/conflict_error.h"
+#include "txn/feed/feed_format.h"
 #include "txn/internal_trees.h"
 #include "txn/runner.h"
 
@@ -159,7 +160,9 @@ bool Runner::add_lost_pages(RetryState& retry_state, const Outcome& outcome) con
         is_large || retry_state.is_long() || retry_state.loss_count > kMaxPartialLossCount;
     for (const PageAccess& access : outcome.write_set->pages) {
       if (access.kind == RecordKind::kRead && !claims_validated_pages) continue;
-      if (access.tree == unreserved_tree_ || (retry_state.is_long() && is_lock_tree(access.tree))) {
+      // The next execution leases any lane, and the commits of other transactions get this one.
+      if (access.tree == unreserved_tree_ || is_lane_root(access.tree) ||
+          (retry_state.is_long() && is_lock_tree(access.tree))) {
         continue;
       }
       if (!access.is_private && pages.size() < kMaxClaimedPageCount) pages.push_back(access.page);

@@ -46,6 +46,10 @@ constexpr PageId get_lane_root(Slot slot, std::uint32_t lane_index) {
                 (std::uint64_t{slot} * kMaxLaneCount) + lane_index};
 }
 
+constexpr bool is_lane_root(PageId page) {
+  return page >= get_lane_root(0, 0) && page <= get_lane_root(kSlotCount - 1, kMaxLaneCount - 1);
+}
+
 // The changes of one transaction: the values of tree, in key order, and then bytes.
 struct ChangeRecord {
   // In the representation of timestamptz.
