@@ -44,6 +44,8 @@ class EpochElection {
 
   void enter_phase(Phase phase);
   void send_requests();
+  void request_epoch();
+  void record_chosen_epoch(Epoch epoch);
   void append_marker();
   void report_success();
 
@@ -56,7 +58,14 @@ class EpochElection {
   std::uint64_t phase_ticks_ = 0;
   // The length of the backoff or the timeout of the phase.
   std::uint64_t phase_limit_ticks_ = 0;
+  // These two outlast a cancelled run, until a marker is chosen.
   std::uint32_t failure_count_ = 0;
+  // The longest time that a successful poll has taken, which estimates the round trip.
+  std::uint64_t poll_duration_ticks_ = 0;
+  // Of the polls since the last start or backoff.
+  std::uint64_t poll_start_tick_ = 0;
+  // The highest of an entry that a replica has reported as chosen.
+  Epoch chosen_epoch_ = 0;
   // Never reused, so that this process appends at most one marker in an epoch.
   Epoch epoch_ = 0;
   Epoch highest_seen_epoch_ = 0;

@@ -115,6 +115,32 @@ TEST_F(WriterHealthTest, RivalsWithoutFourVotersAreAllRefused) {
   }
 }
 
+TEST_F(WriterHealthTest, EpochOfAKilledWriterEndsAlthoughTheFourthReplicaIsSlow) {
+  crash(select_storage({2, 5}));
+  get_cluster().get_network().set_node_delay(get_storage_id(0), 300ms);
+  run_for(3s);
+  wait_until_ready({kWriterA, kWriterC});
+  const WriterEpoch epoch = get_engine(kWriterA).get_writer_epoch();
+  crash({kWriterA});
+  run_for(6s);
+  EXPECT_TRUE(get_engine(kWriterC).has_ended(epoch));
+  get_cluster().get_network().set_node_delay(get_storage_id(0), {});
+}
+
+TEST_F(WriterHealthTest, CommitsResumeSoonAfterAnOutageBesideASlowReplica) {
+  crash(select_storage({2, 5}));
+  get_cluster().get_network().set_node_delay(get_storage_id(0), 75ms);
+  for (int count = 0; count < 10; ++count) {
+    crash(select_storage({4}));
+    run_for(3s);
+    restart(select_storage({4}));
+    const Time start_time = get_time();
+    commit(kWriterA, plan_increment({kX}));
+    EXPECT_LT(get_time() - start_time, 8s);
+  }
+  get_cluster().get_network().set_node_delay(get_storage_id(0), {});
+}
+
 TEST_F(WriterHealthTest, SchemaChangeOutlastsTheSnapshotsOfAReplacedProcess) {
   run_for(2s);
   drop({kWriterA}, kAnyNode);
