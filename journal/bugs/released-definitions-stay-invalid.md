@@ -20,7 +20,7 @@ The stored text is invalid, and failed each use in the earlier release too. This
 
 ## Fix
 
-None, and none was built. The catalog has neither the type's old name nor the default's original value, so a repair would
+A logical restore now stores such a default unchecked, so it completes. Neither definition is repaired: the catalog has neither the type's old name nor the default's original value, so a repair would
 have to guess. An operator can rename the type to its old name and back, and drop or replace the default. The verification,
 the dump and the restore then passed.
 
@@ -30,4 +30,4 @@ None.
 
 ## Test
 
-`tests/known_issues/released_backup_keeps_invalid_default.py` is expected to fail. The renamed type has no test.
+`tests/regressions/released_backup_keeps_invalid_default.py`. The renamed type has no test.

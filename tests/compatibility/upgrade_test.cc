@@ -223,6 +223,60 @@ TEST_P(ReleasedCatalogTest, KeepsEveryKindOfRecord) {
 
 INSTANTIATE_TEST_SUITE_P(Releases, ReleasedCatalogTest, testing::Values("ef5b437"));
 
+// See system_views.sql.
+class ReleasedSystemViewTest : public UpgradeTest {
+ protected:
+  void expect_released_columns() {
+    SqlClient client(cluster_.get_dsn(0));
+    for (const auto& [view, column_count] :
+         std::map<std::string, std::string>{{"all_conversions", "4"},
+                                            {"all_members", "5"},
+                                            {"all_operators", "8"},
+                                            {"all_subscriptions", "12"},
+                                            {"all_tablespaces", "2"},
+                                            {"all_triggers", "7"},
+                                            {"own_columns", "21"}}) {
+      EXPECT_EQ(client.execute(fmt::format("SELECT count(*), (SELECT count(*) >= 0 FROM {0}) FROM "
+                                           "own_columns WHERE table_name = '{0}'",
+                                           view)),
+                column_count + "|t");
+    }
+  }
+
+  void expect_rows_of_hidden_table() {
+    EXPECT_EQ(SqlClient(cluster_.get_dsn(0)).execute("SELECT * FROM user_count, user_ids"),
+              "5|1|5");
+  }
+};
+
+TEST_P(ReleasedSystemViewTest, KeepsItsColumnsAndRelationsAlsoInANewBackup) {
+  ASSERT_NO_FATAL_FAILURE(start_released_cluster("system_views_cluster.tar.xz"));
+  expect_released_columns();
+  expect_rows_of_hidden_table();
+  const std::string dsn = cluster_.get_dsn(0);
+  SqlClient client(dsn);
+  client.execute_checked(
+      "CREATE VIEW both_counts AS SELECT count(*), (SELECT count(*) FROM public.pg_user) AS own "
+      "FROM pg_user");
+  EXPECT_EQ(client.execute("TABLE both_counts"), "1|5");
+  EXPECT_TRUE(run_to_success({"pg_dump", "--schema-only", dsn}));
+  const std::filesystem::path backup_file = cluster_.get_directory() / "backup";
+  ASSERT_TRUE(is_success(run_quorate({"backup", "--dsn", dsn, "--output", backup_file})));
+  client.execute_checked("DROP SCHEMA public CASCADE; CREATE SCHEMA public");
+  ASSERT_TRUE(is_success(run_quorate({"restore", "--dsn", dsn, "--input", backup_file})));
+  expect_released_columns();
+  expect_rows_of_hidden_table();
+}
+
+TEST_P(ReleasedSystemViewTest, KeepsItsColumnsInAReleasedBackup) {
+  ASSERT_TRUE(is_success(cluster_.start({"--writers", "1"})));
+  ASSERT_TRUE(is_success(run_quorate({"restore", "--data-dir", cluster_.get_directory(), "--input",
+                                      get_fixture_path("system_views.backup")})));
+  expect_released_columns();
+}
+
+INSTANTIATE_TEST_SUITE_P(Releases, ReleasedSystemViewTest, testing::Values("ef5b437"));
+
 using ReleasedViewTest = UpgradeTest;
 
 // See views.sql.

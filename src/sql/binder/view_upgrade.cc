@@ -93,9 +93,20 @@ constexpr auto kAddedColumns =
                                      "pg_partitioned_table.partcollation",
                                      "pg_partitioned_table.partdefid",
                                      "pg_partitioned_table.partexprs",
-                                     "pg_partitioned_table.partnatts"});
+                                     "pg_partitioned_table.partnatts",
+                                     "pg_conversion.condefault",
+                                     "pg_conversion.conforencoding",
+                                     "pg_conversion.contoencoding",
+                                     "pg_operator.oprresult",
+                                     "pg_subscription.subenabled",
+                                     "pg_tablespace.spcacl",
+                                     "pg_tablespace.spcoptions",
+                                     "pg_tablespace.spcowner",
+                                     "pg_trigger.tgnewtable",
+                                     "pg_trigger.tgoldtable"});
 // How many of them catalog version 4 never had.
-constexpr std::size_t kVersion5ColumnCount = 45;
+constexpr std::size_t kVersion5ColumnCount = 55;
+constexpr auto kVersion5Columns = std::span(kAddedColumns).last(kVersion5ColumnCount);
 
 Result<std::vector<ResultColumn>> bind_columns(StatementContext& context, std::string_view sql,
                                                const ViewSchema& view, BindingTrace& trace) {
@@ -116,30 +127,76 @@ std::string cast_columns(std::string_view sql, std::span<const ResultColumn> col
     const ColumnSchema& column = view.columns[index];
     names.push_back(quote_identifier(column.name));
     items.push_back(names.back());
-    if (columns[index].type != column.type)
-      items.back() += "::" + format_declared_type(column.type);
+    if (columns[index].type == column.type) continue;
+    // pg_publication_rel.prattrs has become an array, which has no such cast.
+    if (column.type.id == TypeId::kInt2Vector)
+      items.back() = fmt::format("pg_catalog.array_to_string({}, ' ')", items.back());
+    items.back() += "::" + format_declared_type(column.type);
   }
   return fmt::format("SELECT {} FROM ({}\n) AS {} ({})", fmt::join(items, ", "), sql,
                      quote_identifier(view.name), fmt::join(names, ", "));
+}
+
+// Qualifies the relations of the schema public that view depends on, and that system tables of a
+// later release hide.
+std::string qualify_hidden_relations(StatementContext& context, const ViewSchema& view) {
+  const Catalog& catalog = *context.catalog;
+  // The id of the user's relation, by that of the system table.
+  std::map<ObjectId, ObjectId> hidden_ids;
+  for (const ObjectId id : view.dependencies) {
+    const CatalogObject* object = catalog.find_any_object(id);
+    if (object == nullptr ||
+        !(std::holds_alternative<TableSchema>(*object) ||
+          std::holds_alternative<ViewSchema>(*object)) ||
+        catalog.get_namespace_id_of(id) != kPublicNamespaceId) {
+      continue;
+    }
+    const std::optional<Relation> match = catalog.find_relation("", get_object_name(*object));
+    if (match && get_relation_id(*match) != id) hidden_ids[get_relation_id(*match)] = id;
+  }
+  std::string sql = view.sql;
+  // A binding can fail before it has reached every name.
+  for (bool is_original = true; !hidden_ids.empty(); is_original = false) {
+    BindingTrace trace{.is_upgrade_test = true};
+    std::ignore = bind_columns(context, sql, view, trace);
+    std::vector<ObjectId> named_ids = trace.named_objects;
+    std::ranges::transform(trace.relation_names, std::back_inserter(named_ids),
+                           &BindingTrace::RelationName::id);
+    // A view that qualifies the user's relation means the system table by the bare name.
+    std::erase_if(hidden_ids, [&](const auto& entry) {
+      return is_original && std::ranges::count(named_ids, entry.second) > 0;
+    });
+    std::map<int, std::string> qualifiers;
+    for (const BindingTrace::RelationName& name : trace.relation_names) {
+      if (hidden_ids.contains(name.id)) qualifiers[name.position] = kPublicNamespace;
+    }
+    std::string qualified_sql = qualify_names(sql, qualifiers);
+    if (qualified_sql == sql) break;
+    sql = std::move(qualified_sql);
+  }
+  return sql;
 }
 
 }  // namespace
 
 std::string upgrade_view_sql(StatementContext& context, const ViewSchema& view) {
   const StoredSqlScope scope(context);
-  std::string sql = view.sql;
+  std::string sql = qualify_hidden_relations(context, view);
   BindingTrace trace{.is_upgrade_test = true};
   Result<std::vector<ResultColumn>> columns = bind_columns(context, sql, view, trace);
   if (!columns || columns->size() != view.columns.size()) {
-    trace = {.hidden_system_columns = std::span(kAddedColumns).last(kVersion5ColumnCount),
-             .is_upgrade_test = true};
+    trace = {.hidden_system_columns = kVersion5Columns, .is_upgrade_test = true};
     columns = bind_columns(context, sql, view, trace);
     if (columns && has_stored_types(*columns, view))
       return replace_column_references(sql, trace.column_references);
-    trace = {
+    BindingTrace oldest_trace{
         .hidden_system_columns = kAddedColumns, .widens_null_if = true, .is_upgrade_test = true};
-    columns = bind_columns(context, sql, view, trace);
-    if (!columns || columns->size() != view.columns.size()) return sql;
+    const auto oldest_columns = bind_columns(context, sql, view, oldest_trace);
+    if (oldest_columns && oldest_columns->size() == view.columns.size()) {
+      trace = std::move(oldest_trace);
+    } else if (!columns || columns->size() != view.columns.size()) {
+      return sql;
+    }
     sql = replace_column_references(sql, trace.column_references);
   } else if (has_stored_types(*columns, view)) {
     return sql;
@@ -155,6 +212,19 @@ bool depends_on_syntax_version(StatementContext& context, const ViewSchema& view
   BindingTrace trace;
   return bind_columns(context, upgrade_view_sql(context, view), view, trace) &&
          trace.depends_on_syntax_version;
+}
+
+std::string upgrade_restored_view_sql(StatementContext& context, const ViewSchema& view,
+                                      std::size_t column_count) {
+  using Columns = std::span<const std::string_view>;
+  for (const Columns hidden_columns : {Columns(), kVersion5Columns, Columns(kAddedColumns)}) {
+    BindingTrace trace{.hidden_system_columns = hidden_columns};
+    const auto columns = bind_columns(context, view.sql, view, trace);
+    if (!columns || columns->size() != column_count) continue;
+    return hidden_columns.empty() ? view.sql
+                                  : replace_column_references(view.sql, trace.column_references);
+  }
+  return view.sql;
 }
 
 bool may_read_system_table(const ViewSchema& view) {

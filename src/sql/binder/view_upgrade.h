@@ -14,6 +14,11 @@ namespace quorate {
 // Returns whether the SQL of view needs its ViewSchema::syntax_version to keep its meaning.
 [[nodiscard]] bool depends_on_syntax_version(StatementContext& context, const ViewSchema& view);
 
+// The same for a view in a logical backup, which records only the names of its columns.
+[[nodiscard]] std::string upgrade_restored_view_sql(StatementContext& context,
+                                                    const ViewSchema& view,
+                                                    std::size_t column_count);
+
 [[nodiscard]] bool may_read_system_table(const ViewSchema& view);
 
 }  // namespace quorate

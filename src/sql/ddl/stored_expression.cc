@@ -464,7 +464,12 @@ Result<std::string> format_default(StatementContext& context, Type type,
     // It overrides the default of a domain.
     return type.is_domain() ? "NULL" : "";
   }
-  return format_stored_expression(std::move(expression), context, nullptr, type, kDefaultClause);
+  Result<std::string> sql =
+      format_stored_expression(expression, context, nullptr, type, kDefaultClause);
+  // Release 0.2.0 could round a literal out of its range. That default fails each use, as it did.
+  if (!sql && context.is_restoring() && sql.error()->code == ErrorCode::kDatetimeFieldOverflow)
+    return format_expression(expression);
+  return sql;
 }
 
 Result<std::string> format_index_expression(StatementContext& context, const TableSchema& table,

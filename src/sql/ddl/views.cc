@@ -5,6 +5,7 @@
 #include <set>
 
 #include "sql/binder/binder.h"
+#include "sql/binder/view_upgrade.h"
 #include "sql/catalog/object_names.h"
 #include "sql/ddl/row_type_uses.h"
 #include "sql/ddl/stored_expression.h"
@@ -192,9 +193,15 @@ Result<void> add_missing_dependencies(CatalogEditor& editor, ObjectId id) {
 }
 
 Result<void> create_view(CatalogEditor& editor, const ast::CreateView& statement) {
-  const ViewSchema limits = TRY(resolve_column_limits(editor.get_catalog(), statement));
-  const Plan plan =
-      TRY(bind_statement(*statement.query, editor.get_context(), {}, nullptr, &limits));
+  ViewSchema limits = TRY(resolve_column_limits(editor.get_catalog(), statement));
+  limits.sql = statement.query_sql;
+  if (editor.get_context().is_restoring() && may_read_system_table(limits)) {
+    limits.sql =
+        upgrade_restored_view_sql(editor.get_context(), limits, statement.column_names.size());
+  }
+  const ast::QueryPointer query =
+      limits.sql == statement.query_sql ? statement.query : TRY(parse_query(limits.sql));
+  const Plan plan = TRY(bind_statement(*query, editor.get_context(), {}, nullptr, &limits));
   if (plan.is_modifying) {
     return make_error(ErrorCode::kFeatureNotSupported,
                       "a data-modifying statement in a view is not supported");
@@ -208,8 +215,7 @@ Result<void> create_view(CatalogEditor& editor, const ast::CreateView& statement
     if (is_record_type(get_scalar_type(column.type.id)))
       TRY(check_storable(editor.get_catalog(), column.type));
   }
-  view.sql = freeze_names(statement.query_sql,
-                          TRY(trace_query(editor.get_context(), statement.query_sql, &limits)));
+  view.sql = freeze_names(limits.sql, TRY(trace_query(editor.get_context(), limits.sql, &limits)));
   const BindingTrace trace = TRY(trace_query(editor.get_context(), view.sql, &limits));
   TRY(check_literal_types(trace));
   view.sql = TRY(freeze_literals(view.sql, trace));

@@ -17,10 +17,14 @@ from support.repository import restore_cluster
 def reproduce_bug(options: argparse.Namespace) -> None:
     name = "database.backup" if options.control else "invalid_default.backup"
     path = FIXTURE_DIRECTORY / "9e4685c" / name
-    with restore_cluster(options, "--input", path, check=False) as (_, result):
+    with restore_cluster(options, "--input", path, check=False) as (target, result):
         if "failed with 22008" in result.stdout:
             raise BugFound("expected a complete restore, got a rejected SET DEFAULT")
         result.check_returncode()
+        if not options.control:
+            connection = target.open_connection()
+            connection.execute("INSERT INTO d VALUES (2, '2020-01-02')")
+            connection.execute("ALTER TABLE d ALTER t DROP DEFAULT; INSERT INTO d VALUES (3)")
 
 
 run_reproduction(reproduce_bug)
