@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "page/page_map.h"
+#include "protocol/placement.h"
 #include "writer/commit_marker.h"
 
 namespace quorate {
@@ -13,6 +14,11 @@ constexpr unsigned kBucketBits = 15;
 // The low bits of the hash are equal for the pages that have one number in different slots.
 std::size_t get_bucket_index(PageId page) {
   return hash_page(page) >> (64U - kBucketBits);
+}
+
+// See kSegmentShift.
+bool is_system_root(PageId page) {
+  return static_cast<std::uint64_t>(page) >> (kSegmentShift - 1) == 0;
 }
 
 }  // namespace
@@ -26,14 +32,20 @@ void OptimisticWrites::record_attempts(std::string_view attempts, std::uint64_t 
     std::uint64_t write_count = applied_count;
     if (attempt.has_row_turns()) {
       // A split, a merge or the change of a key takes the earlier writes along to other pages.
+      // The entries of a system root, such as the outcomes of transactions, move only to new pages.
+      const bool has_new_page =
+          std::ranges::find(attempt.records, 0, &Record::base_version) != attempt.records.end();
       write_count = 0;
       for (const Record& record : attempt.records) {
-        write_count = std::max(write_count, get_write_count(record.page));
+        if (has_new_page || !is_system_root(record.page))
+          write_count = std::max(write_count, get_write_count(record.page));
       }
-    } else if (std::ranges::any_of(attempt.records, may_create_commit_marker)) {
-      // Its spilled leaves become reachable without a record, so any page may have changed.
-      record_skipped_entries(applied_count);
-      return;
+    }
+    // Its spilled leaves become reachable without a record, so any page may have got those writes.
+    if (write_count > last_skip_count_ &&
+        std::ranges::any_of(attempt.records, may_create_commit_marker)) {
+      last_skip_count_ = write_count;
+      if (write_count > last_write_count_) last_write_count_ = write_count;
     }
     for (const Record& record : attempt.records) {
       if (write_count > get_write_count(record.page)) record_write(record.page, write_count);

@@ -118,7 +118,13 @@ Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequenc
   context_.used_trees.record_counter_read(parameters.counter_key);
   State& state = use_state(sequence.id);
   CounterLog& log = get_log(sequence, parameters);
-  if (parameters.cache_size == 1) TRY(preserve_order(log, parameters));
+  if (parameters.cache_size == 1) {
+    if (context_.transaction != nullptr) context_.transaction->enforce_leaf_conflicts();
+    TRY(preserve_order(log, parameters, state.range));
+  } else if (!parameters.cache_size && caller == SequenceCaller::kExplicit &&
+             context_.row_waiter != nullptr && context_.row_waiter->has_row_lock()) {
+    TRY(preserve_order(log, parameters, state.range));
+  }
   std::optional<std::int64_t> value = TRY(log.repeat_value());
   Range& range = state.range;
   if (value) {
@@ -206,9 +212,9 @@ void SequenceCache::record_unconfirmed_value(const SequenceSchema& sequence, Sta
 
 // A value of CACHE 1 must follow those of the transactions to which this one has lost. So a lost
 // conflict requires a re-execution, which repeats its values only if nobody has taken another
-// since.
-Result<void> SequenceCache::preserve_order(CounterLog& log, const SequenceParameters& parameters) {
-  if (context_.transaction != nullptr) context_.transaction->enforce_leaf_conflicts();
+// since. The same applies to a call under a row lock of a session that waits for rows.
+Result<void> SequenceCache::preserve_order(CounterLog& log, const SequenceParameters& parameters,
+                                           const Range& range) {
   const std::span<const std::int64_t> values = log.take_unchecked_values();
   if (values.empty()) return {};
   const std::unique_ptr<Transaction> newest =
@@ -216,7 +222,10 @@ Result<void> SequenceCache::preserve_order(CounterLog& log, const SequenceParame
   const auto has_gap = [&](std::int64_t value, std::int64_t next_value) {
     return absl::int128(value) + parameters.increment != next_value;
   };
-  if (TRY(read_counter(*newest, parameters)).last_value != values.back() ||
+  const bool precedes_range = range.remaining_count > 0 && range.parameters == parameters &&
+                              !has_gap(values.back(), range.next_value);
+  if (TRY(read_counter(*newest, parameters)).last_value !=
+          (precedes_range ? range.counter.last_value : values.back()) ||
       std::ranges::adjacent_find(values, has_gap) != values.end()) {
     log.discard_pending_values();
   }

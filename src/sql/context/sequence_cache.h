@@ -166,7 +166,8 @@ class SequenceCache {
   Result<const VersionedCatalog*> update_newest_catalog(Transaction& transaction);
   Result<SequenceParameters> resolve_parameters(const SequenceSchema& sequence,
                                                 const VersionedCatalog& newest);
-  Result<void> preserve_order(CounterLog& log, const SequenceParameters& parameters);
+  Result<void> preserve_order(CounterLog& log, const SequenceParameters& parameters,
+                              const Range& range);
   void record_taken_value(State& state, std::int64_t value, bool may_be_outdated) const;
   void record_unconfirmed_value(const SequenceSchema& sequence, State& state) const;
   // Fails if position, for the sequence target_id, may derive from an outdated value.

@@ -7,7 +7,6 @@
 #include "sql/context/parallel_tasks.h"
 #include "sql/context/temporary_objects.h"
 #include "sql/plan/privileges.h"
-#include "txn/waiting/row_waiter.h"
 
 namespace quorate {
 namespace {
@@ -165,8 +164,6 @@ void SessionContext::apply_role(const SettingValues& values) {
 Result<RowLockOutcome> SessionContext::try_lock_row(const TableSchema& table,
                                                     std::string_view row_key, ReadMode mode) {
   if (is_temporary_id(table.id)) return RowLockOutcome::kAcquired;
-  if (row_waiter != nullptr && row_waiter->is_refused(table.get_clustered_index().tree, row_key))
-    return RowLockOutcome::kLockedByOther;
   return get_locks().try_lock_row(
       table, row_key, mode == ReadMode::kExclusive ? LockMode::kExclusive : LockMode::kShared);
 }

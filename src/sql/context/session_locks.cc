@@ -48,6 +48,8 @@ SessionLocks::~SessionLocks() {
 
 Result<bool> SessionLocks::acquire_advisory_lock(const LockName& name, LockMode mode,
                                                  LockScope scope, bool is_conditional) {
+  // As in PostgreSQL, the rows that the statement has used so far precede this lock.
+  if (context_.row_waiter != nullptr) TRY(context_.row_waiter->acquire_requested_turns());
   const LockKey key(name, mode);
   const bool is_new = !locks_.contains(key);
   const ExecutionState& execution = context_.transaction_state.execution;

@@ -186,15 +186,17 @@ class LockOperator final : public Operator {
                             get_frame().slots[locked.key_slot].get_string());
   }
 
+  static RowMode get_row_mode(const RowLock& lock) {
+    if (lock.mode == ReadMode::kExclusive)
+      return lock.locks_keys ? RowMode::kUpdate : RowMode::kNoKeyUpdate;
+    return lock.is_key_share ? RowMode::kKeyShare : RowMode::kShare;
+  }
+
   Result<void> request_turn(const TableSchema& table, const RowLock& lock, std::string_view key) {
     StatementContext& context = *get_frame().context;
     const IndexSchema& index = table.get_clustered_index();
-    RowMode mode = lock.is_key_share ? RowMode::kKeyShare : RowMode::kShare;
-    if (lock.mode == ReadMode::kExclusive)
-      mode = lock.locks_keys ? RowMode::kUpdate : RowMode::kNoKeyUpdate;
-    request_row_turn(context, table, index, key, mode,
-                     lock.policy == RowLockPolicy::kOptimistic ? RowRequestKind::kHeld
-                                                               : RowRequestKind::kConditional);
+    const RowMode mode = get_row_mode(lock);
+    request_row_turn(context, table, index, key, mode);
     // Only this read is validated as if there were no turn, because the row's value may change.
     if (mode == RowMode::kKeyShare)
       TRY(context.transaction->contains(index.tree, key, ReadMode::kValidated));
@@ -239,13 +241,35 @@ class LockOperator final : public Operator {
     return true;
   }
 
+  // The turn precedes the named lock, so that two waiting sessions never get one of them each.
+  Result<RowLockOutcome> try_lock_row(const TableSchema& table, const RowLock& lock,
+                                      std::string_view key) {
+    StatementContext& context = *get_frame().context;
+    RowWaiter* const waiter = context.row_waiter;
+    if (waiter == nullptr || is_temporary_id(table.id))
+      return context.try_lock_row(table, key, lock.mode);
+    const std::size_t request_count = waiter->get_request_count();
+    RowLockOutcome outcome = RowLockOutcome::kLockedByOther;
+    if (TRY(waiter->try_request_row(table.id, table.get_clustered_index().tree, key,
+                                    get_row_mode(lock))) &&
+        (!lock.locks_keys || TRY(try_request_referenced_keys(context, table, key)))) {
+      outcome = TRY(context.try_lock_row(table, key, lock.mode));
+    }
+    // NOWAIT keeps the turn of a changed row for its next execution.
+    if (outcome == RowLockOutcome::kLockedByOther ||
+        (outcome == RowLockOutcome::kRowChanged && lock.policy == RowLockPolicy::kSkipLocked)) {
+      waiter->withdraw_requests(request_count);
+    }
+    return outcome;
+  }
+
   // Returns false if the row is to be skipped.
   Result<bool> try_lock_rows() {
     for (const plan::LockedTable& locked : lock_.tables) {
       const RowLock& lock = locked.lock;
       if (lock.policy == RowLockPolicy::kOptimistic) continue;
       const auto [table, key] = locate_row(locked);
-      const RowLockOutcome outcome = TRY(get_frame().context->try_lock_row(*table, key, lock.mode));
+      const RowLockOutcome outcome = TRY(try_lock_row(*table, lock, key));
       if (outcome == RowLockOutcome::kAcquired) continue;
       if (lock.policy == RowLockPolicy::kSkipLocked) return false;
       if (outcome == RowLockOutcome::kRowChanged) {

@@ -13,6 +13,7 @@
 #include "sql/plpgsql/reports.h"
 #include "sql/spill/row_store.h"
 #include "txn/conflict_error.h"
+#include "txn/waiting/row_waiter.h"
 
 namespace quorate::plpgsql {
 namespace {
@@ -27,6 +28,11 @@ TypedValue make_text(std::string_view text) {
 std::size_t get_report_size(const ErrorFields& fields) {
   return fields.message.size() + fields.detail.size() + fields.hint.size() + fields.context.size() +
          fields.table_name.size() + fields.column_name.size() + fields.constraint_name.size();
+}
+
+bool handles_failed_wait(const Handler& handler) {
+  return handles_error(handler, ErrorCode::kLockNotAvailable) ||
+         handles_error(handler, ErrorCode::kDeadlockDetected);
 }
 
 class Interpreter {
@@ -170,10 +176,17 @@ class Interpreter {
   Result<PendingJump> execute_with_handlers(const Block& block) {
     PendingJump jump = nullptr;
     const std::uint64_t opening_count = cursors_.get_opening_count();
-    std::optional<Error> error = TRY(context_.nested->run_subtransaction([&]() -> Result<void> {
-      jump = TRY(execute_statements(block.body));
+    std::optional<Error> error;
+    const auto execute_block = [&]() -> Result<void> {
+      error = TRY(context_.nested->run_subtransaction([&]() -> Result<void> {
+        jump = TRY(execute_statements(block.body));
+        return {};
+      }));
       return {};
-    }));
+    };
+    TRY(context_.row_waiter != nullptr && std::ranges::any_of(block.handlers, handles_failed_wait)
+            ? context_.row_waiter->run_with_wait_handler(execute_block)
+            : execute_block());
     if (!error) return jump;
     cursors_.close_cursors_since(opening_count);
     const ErrorFields& fields = *error->operator->();

@@ -9,6 +9,7 @@
 #include "sql/evaluator/evaluator.h"
 #include "sql/parser/preprocessor.h"
 #include "sql/plan_cache/plan_properties.h"
+#include "txn/waiting/row_waiter.h"
 #include "types/wire_format.h"
 
 namespace quorate::plpgsql {
@@ -204,6 +205,18 @@ Result<std::shared_ptr<const Plan>> SqlRunner::plan_sql(const Sql& sql) {
   return TRY(bound.statement->get_plan(context_, context_.get_catalog()))->plan;
 }
 
+Result<NestedResult> SqlRunner::execute_statement(const NestedStatement& statement,
+                                                  RowConsumer consume_row) const {
+  if (context_.row_waiter == nullptr)
+    return context_.nested->execute_statement(statement, consume_row);
+  NestedResult result;
+  TRY(context_.row_waiter->run_nested_statement([&]() -> Result<void> {
+    result = TRY(context_.nested->execute_statement(statement, consume_row));
+    return {};
+  }));
+  return result;
+}
+
 Result<NestedResult> SqlRunner::execute_bound_sql(BoundSql& bound, RowConsumer consume_row,
                                                   std::optional<std::uint64_t> row_limit) {
   TRY(load_parameters(bound));
@@ -213,7 +226,7 @@ Result<NestedResult> SqlRunner::execute_bound_sql(BoundSql& bound, RowConsumer c
     outputs.assign(row.begin(), row.end());
     return true;
   };
-  NestedResult result = TRY(context_.nested->execute_statement(
+  NestedResult result = TRY(execute_statement(
       {bound.statement, frame_.parameters, bound.accepts_variables ? &bound.names : nullptr,
        &last_columns_, row_limit},
       assigns_outputs ? RowConsumer(keep_row) : consume_row));
@@ -278,14 +291,14 @@ Result<NestedResult> SqlRunner::execute_dynamic_query(const Query& query, RowCon
   for (const ast::Statement& statement : statements) {
     const auto parsed = std::make_shared<ParsedStatement>(source, statement, types);
     // Only the last statement has a result.
-    result = TRY(context_.nested->execute_statement(
-        {.parsed = parsed,
-         .parameters = parameters,
-         .names = accepts_variables(*parsed) ? &names : nullptr,
-         .columns = &last_columns_},
-        [&](std::span<const Value> row) {
-          return &statement == &statements.back() ? consume_row(row) : Result<bool>(true);
-        }));
+    result = TRY(execute_statement({.parsed = parsed,
+                                    .parameters = parameters,
+                                    .names = accepts_variables(*parsed) ? &names : nullptr,
+                                    .columns = &last_columns_},
+                                   [&](std::span<const Value> row) {
+                                     return &statement == &statements.back() ? consume_row(row)
+                                                                             : Result<bool>(true);
+                                   }));
   }
   return result;
 }

@@ -56,6 +56,8 @@ class SqlRunner {
   // Returns the expression of a statement that needs no execution, or nullptr.
   [[nodiscard]] std::shared_ptr<const plan::Expression> find_expression(
       const BoundSql& bound) const;
+  Result<NestedResult> execute_statement(const NestedStatement& statement,
+                                         RowConsumer consume_row) const;
   Result<NestedResult> execute_bound_sql(BoundSql& bound, RowConsumer consume_row,
                                          std::optional<std::uint64_t> row_limit = std::nullopt);
   // Assigns the row of a CALL to the variables that were its arguments.

@@ -22,18 +22,15 @@ bool uses_named_row_locks(const CachedPlan& plan) {
          (skips_locked_rows(*plan.plan) || has_nowait_lock(*plan.plan));
 }
 
-// Calls use with the options of the session.
-template <typename Function>
-auto call_with_wait_options(SessionContext& context, Function use) {
+RowWaitOptions get_wait_options(SessionContext& context) {
   const SettingValues& values = context.settings.get_values();
-  const auto list_lock_queues = [&] {
-    return context.shared.writer.locks.list_queues(*context.independent_runner);
-  };
-  return use(RowWaitOptions{.process_id = context.process_id,
-                            .lock_timeout = values.lock_timeout,
-                            .deadlock_timeout = values.deadlock_timeout,
-                            .is_one_shot = context.is_one_shot(),
-                            .list_lock_queues = list_lock_queues});
+  return {.process_id = context.process_id,
+          .lock_timeout = values.lock_timeout,
+          .deadlock_timeout = values.deadlock_timeout,
+          .is_one_shot = context.is_one_shot(),
+          .list_lock_queues = [&context] {
+            return context.shared.writer.locks.list_queues(*context.independent_runner);
+          }};
 }
 
 // Another execution can give another result only after an error on the data.
@@ -54,6 +51,8 @@ void TransactionController::choose_conflict_policy(TransactionOptions& options) 
   options.waits_for_rows =
       context_.settings.get_values().waits_on_conflict && options.requires_current_data;
   context_.row_waiter = options.waits_for_rows ? &context_.runner->get_row_waiter() : nullptr;
+  if (options.waits_for_rows)
+    context_.row_waiter->set_option_source([this] { return get_wait_options(context_); });
 }
 
 bool TransactionController::may_use_rows(const CachedPlan& plan) const {
@@ -101,20 +100,14 @@ Result<void> TransactionController::run_until_confirmed(absl::FunctionRef<Result
   WaitingStatement statement(*context_.row_waiter, *interactive_transaction_,
                              {.is_repeatable = may_repeat,
                               .validates_searches = !context_.catalog->get_proposals().empty()});
-  const auto confirm_execution = [&] {
-    return call_with_wait_options(context_, [&](const RowWaitOptions& options) {
-      return statement.confirm_execution(options);
-    });
+  const auto has_failed_in_wait = [&](const Result<void>& result) {
+    if (result || !context_.row_waiter->has_failed_wait()) return false;
+    statement.record_failed_wait();
+    return true;
   };
-  const auto prepare_side_effect = [&] {
-    return call_with_wait_options(context_, [&](const RowWaitOptions& options) {
-      return statement.prepare_side_effect(options);
-    });
-  };
-  context_.row_waiter->set_side_effect_handler(prepare_side_effect);
   if (!statement.is_repeatable()) {
     Result<void> result = execute();
-    if (depends_on_rows(result)) TRY(confirm_execution());
+    if (!has_failed_in_wait(result) && depends_on_rows(result)) TRY(statement.confirm_execution());
     return result;
   }
   const std::size_t savepoint_index = undo_log_.create_savepoint("");
@@ -138,14 +131,15 @@ Result<void> TransactionController::run_until_confirmed(absl::FunctionRef<Result
   };
   for (std::uint32_t conflict_count = 0;;) {
     Result<void> result = execute();
+    if (has_failed_in_wait(result)) return result;
     // NOWAIT fails like this on a row that has changed since the snapshot, also in a routine.
     const bool is_conflict = (repeats_after_conflict || statement.has_nested_statement()) &&
                              !result && result.error()->code == ErrorCode::kSerializationFailure &&
                              statement.is_repeatable() &&
                              conflict_count++ < context_.settings.get_values().max_retries;
     if (!result && result.error()->code == kRestartRequested) {
-      TRY(confirm_execution());
-    } else if (!is_conflict && (!depends_on_rows(result) || TRY(confirm_execution()))) {
+      TRY(statement.confirm_execution());
+    } else if (!is_conflict && (!depends_on_rows(result) || TRY(statement.confirm_execution()))) {
       return result;
     }
     context_.sink.discard_withheld_output();
@@ -156,13 +150,16 @@ Result<void> TransactionController::run_until_confirmed(absl::FunctionRef<Result
 
 Result<void> TransactionController::require_row_turns(Result<void> result) const {
   const RowWaiter* const waiter = context_.row_waiter;
-  if (waiter == nullptr || !depends_on_rows(result) || !waiter->lacks_turns()) return result;
+  if (waiter == nullptr || !depends_on_rows(result) || (!result && waiter->has_failed_wait()) ||
+      !waiter->has_unconfirmed_turns()) {
+    return result;
+  }
   return make_restart_error("the turns of its rows");
 }
 
 Result<void> TransactionController::acquire_one_shot_turns(std::uint8_t& claim_count) {
   RowWaiter* const waiter = context_.row_waiter;
-  if (waiter == nullptr || !waiter->lacks_turns()) return {};
+  if (waiter == nullptr || !waiter->has_unconfirmed_turns()) return {};
   if (claim_count >= kMaxOneShotClaimCount && state_.may_become_interactive &&
       context_.settings.get_isolation() == IsolationLevel::kReadCommitted) {
     waiter->end_transaction();
@@ -170,8 +167,7 @@ Result<void> TransactionController::acquire_one_shot_turns(std::uint8_t& claim_c
     return make_error(ErrorCode::kTransactionRollback, "the rows of the transaction keep changing");
   }
   claim_count = std::min<int>(claim_count + 1, kFinalOneShotClaimCount);
-  const Result<bool> result = call_with_wait_options(
-      context_, [&](const RowWaitOptions& options) { return waiter->acquire_turns(options); });
+  const Result<bool> result = waiter->acquire_turns();
   if (result && claim_count == kFinalOneShotClaimCount) waiter->stop_requests();
   // After a recovery of the writer, the next execution claims its rows again.
   if (result || result.error()->code == ErrorCode::kSerializationFailure) return {};

@@ -11,10 +11,10 @@ bool is_referenceable(const IndexSchema& index) {
   return index.is_unique() && !index.has_expressions();
 }
 
-}  // namespace
-
-Result<void> lock_referenced_keys(StatementContext& context, const TableSchema& table,
-                                  std::string_view row_key) {
+// Calls visit for each key of the row with row_key that a foreign key references.
+Result<void> visit_referenced_keys(
+    StatementContext& context, const TableSchema& table, std::string_view row_key,
+    absl::FunctionRef<Result<void>(const IndexSchema& index, std::string_view key)> visit) {
   const auto references = context.catalog->get_referencing_keys(table.id);
   for (const IndexSchema& index : table.indexes) {
     const auto uses_index = [&](const ForeignKeyReference& reference) {
@@ -28,10 +28,32 @@ Result<void> lock_referenced_keys(StatementContext& context, const TableSchema& 
       const bool has_null = !row || encode_key_columns(table, index, *row, key);
       if (has_null) continue;
     }
-    request_row_turn(context, table, index, key, RowMode::kUpdate);
-    TRY(context.transaction->lock_key(index.tree, key));
+    TRY(visit(index, key));
   }
   return {};
+}
+
+}  // namespace
+
+Result<void> lock_referenced_keys(StatementContext& context, const TableSchema& table,
+                                  std::string_view row_key) {
+  const auto lock_key = [&](const IndexSchema& index, std::string_view key) {
+    request_row_turn(context, table, index, key, RowMode::kUpdate);
+    return context.transaction->lock_key(index.tree, key);
+  };
+  return visit_referenced_keys(context, table, row_key, lock_key);
+}
+
+Result<bool> try_request_referenced_keys(StatementContext& context, const TableSchema& table,
+                                         std::string_view row_key) {
+  bool is_granted = true;
+  const auto request_key = [&](const IndexSchema& index, std::string_view key) -> Result<void> {
+    is_granted = is_granted && TRY(context.row_waiter->try_request_row(table.id, index.tree, key,
+                                                                       RowMode::kUpdate));
+    return {};
+  };
+  TRY(visit_referenced_keys(context, table, row_key, request_key));
+  return is_granted;
 }
 
 bool has_referenceable_column(const TableSchema& table, const std::vector<bool>& columns) {

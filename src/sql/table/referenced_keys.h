@@ -11,6 +11,11 @@ namespace quorate {
 Result<void> lock_referenced_keys(StatementContext& context, const TableSchema& table,
                                   std::string_view row_key);
 
+// For SKIP LOCKED and NOWAIT in a session that waits for rows, before lock_referenced_keys. Returns
+// false if another transaction holds one of those keys.
+Result<bool> try_request_referenced_keys(StatementContext& context, const TableSchema& table,
+                                         std::string_view row_key);
+
 // Returns whether a foreign key could reference one of columns.
 [[nodiscard]] bool has_referenceable_column(const TableSchema& table,
                                             const std::vector<bool>& columns);

@@ -365,7 +365,8 @@ Result<void> TableWriter::insert_encoded_row(StatementContext& context, std::spa
   const IndexSchema& index = table_->get_clustered_index();
   Transaction& transaction = *context.transaction;
   if (!is_generated) {
-    request_row_turn(context, *table_, index, row_key_, RowMode::kNoKeyUpdate);
+    request_row_turn(context, *table_, index, row_key_, RowMode::kNoKeyUpdate,
+                     RowRequestKind::kNewKey);
   }
   if (TRY(has_key_generator_ || has_key_from_sequence(context, *table_, row)
               ? transaction.insert_generated(index.tree, row_key_, row_value_)
@@ -390,7 +391,8 @@ Result<void> TableWriter::add_to_index(StatementContext& context, const IndexSch
   if (!is_inserted) TRY(request_duplicate_row_turn(context, *table_, index, index_key_));
   // Only the entry of a unique key without NULL has a value.
   if (!value->empty()) {
-    request_row_turn(context, *table_, index, index_key_, RowMode::kNoKeyUpdate);
+    request_row_turn(context, *table_, index, index_key_, RowMode::kNoKeyUpdate,
+                     RowRequestKind::kNewKey);
   }
   if (is_inserted) return {};
   record_duplicate_key(context, *table_, row_key_);

@@ -148,6 +148,8 @@ Result<void> PageSpiller::submit_pages(std::span<PageAccess> pages) {
   PROBE("txn.spilled_pages");
   WriteSet write_set;
   write_set.is_spill = true;
+  // Q4: these pages change no row until the commit, which accounts for them.
+  write_set.has_row_turns = true;
   for (PageAccess& access : pages) {
     // Each byte is sent to every replica twice.
     compress_redo(access.redo);

@@ -12,7 +12,6 @@
 #include "txn/internal_trees.h"
 #include "txn/locks/lock_table.h"
 #include "txn/maintenance/dropped_trees.h"
-#include "writer/commit_marker.h"
 
 namespace quorate {
 namespace {
@@ -585,10 +584,7 @@ Result<PreparedAttempt> PageTransaction::prepare_attempt() {
   }
   write_set.start = start_;
   write_set.has_spilled = spiller_.has_spilled();
-  // Q4: optimistic writes cannot be followed through spilled pages.
-  write_set.has_row_turns =
-      has_row_turns_ &&
-      std::ranges::none_of(write_set.pages, may_create_commit_marker, &PageAccess::to_record);
+  write_set.has_row_turns = has_row_turns_;
   write_set.has_change_record = prepared.lane != nullptr;
   write_set.is_hidden = is_hidden_ || !write_set.altered_trees.empty();
   write_set.predecessors = view_.get_predecessors();

@@ -8,8 +8,19 @@
 namespace quorate {
 namespace {
 
-// A listing ends without the nodes that have not answered by then.
+// A listing ends without the nodes that have not answered by then, if it has a quorum of each
+// replica set, and otherwise after the second time.
 constexpr std::uint64_t kListingTicks = 5;
+constexpr std::uint64_t kListingTimeoutTicks = 100;
+constexpr std::size_t kMaxConflictingTurnCount = 65'536;
+
+std::vector<std::uint64_t> list_rows(std::span<const QueuedRowClaim> claims) {
+  std::vector<std::uint64_t> rows;
+  for (const QueuedRowClaim& queued : claims) {
+    rows.push_back(queued.claim.row);
+  }
+  return rows;
+}
 
 }  // namespace
 
@@ -75,6 +86,40 @@ RowTurns::Status RowTurns::get_status(ClaimId id) const {
   return ticket->second.is_queued ? Status::kQueued : Status::kRequested;
 }
 
+std::vector<std::uint64_t> RowTurns::poll_held_rows(ClaimId id) {
+  Ticket& ticket = tickets_.at(id);
+  const std::uint64_t now = context_.get_tick_count();
+  if (!ticket.held_rows.empty() || std::exchange(ticket.poll_tick, now) == now)
+    return std::exchange(ticket.held_rows, {});
+  const std::vector<QueuedRowClaim> turns =
+      list_conflicting_turns(writer_.get_slot(), ticket.claim);
+  if (turns.empty()) {
+    std::vector<NodeId> writers = context_.get_placement().get_writer_nodes();
+    std::erase(writers, context_.get_self());
+    context_.send(writers, RowClaimRequest{writer_.get_slot(), id, ticket.claim});
+  }
+  return list_rows(turns);
+}
+
+std::vector<QueuedRowClaim> RowTurns::list_conflicting_turns(Slot slot,
+                                                             const RowClaim& claim) const {
+  std::vector<QueuedRowClaim> turns;
+  bool has_row = false;
+  for (const auto& [id, ticket] : tickets_) {
+    const RowClaim& other = ticket.claim;
+    const bool is_own = slot == writer_.get_slot() && other.owner == claim.owner;
+    if (!other.is_held || is_own || other.relation_id != claim.relation_id ||
+        !are_in_conflict(other, claim)) {
+      continue;
+    }
+    has_row |= other.row == claim.row;
+    if (other.row == claim.row || turns.size() < kMaxConflictingTurnCount)
+      turns.push_back({.slot = writer_.get_slot(), .claim = other, .is_granted = true});
+  }
+  if (!has_row) turns.clear();
+  return turns;
+}
+
 void RowTurns::send_claim(Ticket& ticket) {
   ticket.send_tick = context_.get_tick_count();
   for (const NodeId node : get_replicas(ticket.claim.row)) {
@@ -111,7 +156,10 @@ void RowTurns::handle(NodeId sender, const RowTurnNotice& notice) {
     const auto entry = tickets_.find(state.id);
     if (entry == tickets_.end()) continue;
     Ticket& ticket = entry->second;
-    if (ticket.claim.is_held || state.revision != ticket.claim.revision) continue;
+    if (state.revision != ticket.claim.revision) continue;
+    // A listing must show the holder without the replicas of its quorum too.
+    if (ticket.claim.is_held && !state.is_granted) send_claim(ticket);
+    if (ticket.claim.is_held) continue;
     const auto replica_index = find_replica_index(get_replicas(ticket.claim.row), sender);
     if (!replica_index) continue;
     (state.is_granted ? ticket.grants : ticket.refusals).set(*replica_index);
@@ -119,6 +167,7 @@ void RowTurns::handle(NodeId sender, const RowTurnNotice& notice) {
     ticket.is_contested |= state.is_contested;
     if (ticket.grants.count() >= kQuorum) {
       ticket.claim.is_held = true;
+      if (ticket.refusals.any()) send_claim(ticket);
       waiting_ids_.erase(state.id);
       ticket.waiters->notify_all();
     } else if (ticket.refusals.count() > kReplicaCount - kQuorum) {
@@ -128,8 +177,15 @@ void RowTurns::handle(NodeId sender, const RowTurnNotice& notice) {
 }
 
 void RowTurns::handle(NodeId sender, const RowClaimRequest& request) {
-  if (request.slot != writer_.get_slot() || !writer_.is_available()) return;
+  if (!writer_.is_available()) return;
   update_configuration();
+  if (request.refused_claim) {
+    RowQueueReply reply{request.nonce,
+                        list_conflicting_turns(request.slot, *request.refused_claim)};
+    if (!reply.claims.empty()) context_.send(sender, std::move(reply));
+    return;
+  }
+  if (request.slot != writer_.get_slot()) return;
   // The sender may have forgotten a grant that is counted, or is still on its way (Q3).
   revise_waiting_claims();
   unsent_updates_.erase(sender);
@@ -194,7 +250,10 @@ void RowTurns::tick() {
     }
     send_updates_.request(/*is_urgent=*/false);
   }
-  if (current_listing_ && now >= current_listing_->start_tick + kListingTicks) finish_listing();
+  if (current_listing_ && now >= current_listing_->start_tick + kListingTicks &&
+      (now >= current_listing_->start_tick + kListingTimeoutTicks || has_listing_quorums())) {
+    finish_listing();
+  }
   apply_waiters_.notify_all();
 }
 
@@ -213,6 +272,16 @@ Result<std::shared_ptr<const std::vector<QueuedRowClaim>>> RowTurns::list_claims
   return listing->claims;
 }
 
+bool RowTurns::has_listing_quorums() const {
+  const Placement& placement = context_.get_placement();
+  const auto has_replied = [&](NodeId node) { return current_listing_->replies.contains(node); };
+  for (std::uint32_t segment = 0; segment < placement.get_segment_count(); ++segment) {
+    const ReplicaSet& replicas = placement.get_segment_replicas(static_cast<SegmentId>(segment));
+    if (std::cmp_less(std::ranges::count_if(replicas, has_replied), kQuorum)) return false;
+  }
+  return true;
+}
+
 void RowTurns::start_listing() {
   current_listing_ = std::move(next_listing_);
   if (!current_listing_) return;
@@ -222,6 +291,13 @@ void RowTurns::start_listing() {
 }
 
 void RowTurns::handle(NodeId sender, RowQueueReply reply) {
+  // The ids of claims and the nonces of listings come from one counter.
+  if (waiting_ids_.contains(reply.nonce)) {
+    Ticket& ticket = tickets_.at(reply.nonce);
+    std::vector<std::uint64_t> rows = list_rows(reply.claims);
+    if (std::ranges::count(rows, ticket.claim.row) > 0) ticket.held_rows = std::move(rows);
+    ticket.waiters->notify_all();
+  }
   if (!current_listing_ || reply.nonce != current_listing_->request.nonce) return;
   current_listing_->replies.emplace(sender, std::move(reply.claims));
   if (current_listing_->replies.size() == context_.get_placement().get_storage_nodes().size())

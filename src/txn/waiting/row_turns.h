@@ -41,6 +41,11 @@ class RowTurns {
 
   [[nodiscard]] Status get_status(ClaimId id) const;
 
+  // For a queued claim. Returns none until a writer has confirmed that it holds the row, because
+  // the replicas can lack the release of a transaction that has ended. Then returns the rows of
+  // that relation which that writer holds against the claim. Call again when waiters is notified.
+  std::vector<std::uint64_t> poll_held_rows(ClaimId id);
+
   // Waits until the writer has applied the commits of the previous holders of all its turns.
   Result<void> wait_for_previous_holders(ClientFiber& fiber);
 
@@ -69,6 +74,9 @@ class RowTurns {
     bool is_queued = false;
     // When the claim was last sent.
     std::uint64_t send_tick = 0;
+    // See poll_held_rows.
+    std::optional<std::uint64_t> poll_tick;
+    std::vector<std::uint64_t> held_rows;
   };
 
   struct Listing {
@@ -89,6 +97,11 @@ class RowTurns {
   void handle_refusal(Ticket& ticket);
   void send_update(NodeId node, RowClaimUpdate update);
   void send_updates();
+  // Returns the turns of this writer that conflict with claim, which is one of slot, on any row of
+  // its relation. Returns none unless they include its row.
+  [[nodiscard]] std::vector<QueuedRowClaim> list_conflicting_turns(Slot slot,
+                                                                   const RowClaim& claim) const;
+  [[nodiscard]] bool has_listing_quorums() const;
   void start_listing();
   void finish_listing();
 

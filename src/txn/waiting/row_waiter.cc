@@ -1,5 +1,7 @@
 #include "txn/waiting/row_waiter.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
@@ -7,20 +9,20 @@
 #include "txn/conflict_error.h"
 #include "txn/transaction_services.h"
 #include "txn/waiting/wait_graph.h"
+#include "txn/waiting/waiting_statement.h"
 
 namespace quorate {
 namespace {
 
+using Status = RowTurns::Status;
+
 // For replicas that vote, but neither grant nor refuse a claim (Q3). It exceeds the time in which
 // a lagging writer, for whose answer they may be waiting, loses its epoch.
 constexpr std::uint64_t kClaimTimeoutTicks = 500;
-using Status = RowTurns::Status;
-
 // After a wait, this many claims are placed at once, and then twice as many each time.
 constexpr std::size_t kWindowAfterWait = 16;
-// A release and the acknowledgement of its commit leave together, so a refusal has to last for this
-// many round trips.
-constexpr int kRefusalRoundCount = 2;
+// A conditional request that no writer has confirmed to be in conflict is refused after this time.
+constexpr Duration kRefusalTimeout = std::chrono::milliseconds(500);
 
 std::uint64_t hash_row(TreeId tree, std::string_view key) {
   return XXH3_64bits_withSeed(key.data(), key.size(), static_cast<std::uint64_t>(tree));
@@ -30,6 +32,14 @@ std::optional<RowMode> find_row_mode(const absl::flat_hash_map<std::uint64_t, Ro
                                      std::uint64_t row) {
   const auto entry = modes.find(row);
   return entry == modes.end() ? std::nullopt : std::optional(entry->second);
+}
+
+// Returns the index of the weakest of claims that has at least mode, or their number.
+std::size_t find_claim_index(std::span<const std::uint64_t> claims, RowMode mode) {
+  auto index = static_cast<std::size_t>(mode);
+  while (index < claims.size() && claims[index] == 0)
+    ++index;
+  return index;
 }
 
 }  // namespace
@@ -45,27 +55,84 @@ RowWaiter::~RowWaiter() {
   end_transaction();
 }
 
+// --- Requests ---
+
 void RowWaiter::request_row(std::uint32_t relation_id, TreeId tree, std::string_view key,
                             RowMode mode, RowRequestKind kind) {
+  using enum RowRequestKind;
   if (is_stopped_) return;
+  has_row_lock_ |= mode > RowMode::kKeyShare && (kind == kHeld || kind == kConditional);
   const std::uint64_t row = hash_row(tree, key);
-  const std::optional<RowMode> earlier_mode = find_row_mode(earlier_modes_, row);
-  if (earlier_mode >= mode) return;
+  if (find_row_mode(earlier_modes_, row) >= mode) return;
   const auto [entry, is_new] = request_indexes_.try_emplace(row, requests_.size());
-  if (is_new) {
-    requests_.push_back({row, mode, kind, relation_id, /*claim_id=*/0, earlier_mode});
-    if (earlier_turn_count_ + requests_.size() > services_.limits.max_row_turn_count)
-      stop_requests();
-    return;
+  std::optional<std::size_t> previous_index;
+  if (!is_new) {
+    Request& previous = requests_[entry->second];
+    // Taking the stronger mode at the earlier position avoids the deadlock of two upgrades. Without
+    // a conflict between the two modes there is none, and the order of the locks matters.
+    const bool strengthens_previous = entry->second >= granted_count_ && kind != kConditional &&
+                                      previous.kind != kConditional &&
+                                      are_in_conflict(previous.mode, mode);
+    if (mode <= previous.mode || strengthens_previous) {
+      previous.mode = std::max(previous.mode, mode);
+      if (previous.kind == kTransient && kind != kTransient) previous.kind = kHeld;
+      return;
+    }
+    previous_index = std::exchange(entry->second, requests_.size());
   }
-  // Taking the strongest mode at once avoids the deadlock of two upgrades.
-  Turn& request = requests_[entry->second];
-  request.mode = std::max(request.mode, mode);
-  if (request.kind == RowRequestKind::kTransient) request.kind = kind;
+  requests_.push_back({.row = row,
+                       .mode = mode,
+                       .kind = kind,
+                       .relation_id = relation_id,
+                       .lock_timeout = get_options_().lock_timeout,
+                       .previous_index = previous_index});
+  if (turns_.size() + requests_.size() > services_.limits.max_row_turn_count) stop_requests();
 }
 
-bool RowWaiter::is_refused(TreeId tree, std::string_view key) const {
-  return !refused_rows_.empty() && refused_rows_.contains(hash_row(tree, key));
+Result<bool> RowWaiter::try_request_row(std::uint32_t relation_id, TreeId tree,
+                                        std::string_view key, RowMode mode) {
+  const std::size_t index = requests_.size();
+  request_row(relation_id, tree, key, mode,
+              is_in_statement_ ? RowRequestKind::kConditional : RowRequestKind::kHeld);
+  // A one-shot transaction is executed again anyway, and saves a round trip for each free row.
+  const bool is_deferred = statement_ == nullptr && wait_handler_count_ == 0 && !has_refusal_;
+  if (requests_.size() <= index || !is_in_statement_ || is_deferred) return true;
+  if (!is_refused(requests_.back())) {
+    if (TRY(claim_requested_rows())) return true;
+    if (granted_count_ < index) return make_restart_error("the refusal of an earlier row");
+  }
+  has_recent_refusal_ = true;
+  withdraw_requests(index);
+  return false;
+}
+
+bool RowWaiter::is_refused(const Request& request) const {
+  const std::optional<RowMode> mode = find_row_mode(refused_modes_, request.row);
+  return request.kind == RowRequestKind::kConditional && mode && *mode <= request.mode &&
+         find_claim(request) == 0;
+}
+
+void RowWaiter::withdraw_requests(std::size_t request_count) {
+  for (; requests_.size() > request_count; requests_.pop_back()) {
+    const Request& request = requests_.back();
+    if (request.has_new_claim) --new_claim_count_;
+    if (request.previous_index) {
+      request_indexes_[request.row] = *request.previous_index;
+    } else {
+      request_indexes_.erase(request.row);
+    }
+    const auto entry = claims_.find(request.row);
+    if (entry == claims_.end()) continue;
+    std::span<ClaimId> unused = entry->second;
+    if (request.previous_index) {
+      const std::size_t index = find_claim_index(unused, requests_[*request.previous_index].mode);
+      unused = unused.subspan(std::min(index + 1, unused.size()));
+    }
+    release_claims(unused);
+    std::ranges::fill(unused, 0);
+    if (entry->second == RowClaims()) claims_.erase(entry);
+  }
+  granted_count_ = std::min(granted_count_, requests_.size());
 }
 
 std::optional<RowMode> RowWaiter::find_mode(TreeId tree, std::string_view key) const {
@@ -75,35 +142,11 @@ std::optional<RowMode> RowWaiter::find_mode(TreeId tree, std::string_view key) c
   return find_row_mode(earlier_modes_, row);
 }
 
-void RowWaiter::begin_statement() {
-  is_in_statement_ = true;
-}
-
-void RowWaiter::end_statement() {
-  is_in_statement_ = false;
-  side_effect_handler_.reset();
-  discard_requests();
-  refused_rows_.clear();
-  statement_modes_.clear();
-  for (const Turn& turn : get_statement_turns()) {
-    Turn& kept = turns_[earlier_turn_count_] = turn;
-    if (kept.kind == RowRequestKind::kTransient) release_claims({&kept, 1});
-    if (kept.claim_id == 0) continue;
-    earlier_modes_[kept.row] = kept.mode;
-    ++earlier_turn_count_;
-  }
-  turns_.resize(earlier_turn_count_);
-}
-
-Result<void> RowWaiter::prepare_side_effect() {
-  if (side_effect_handler_) return (*side_effect_handler_)();
-  if (is_in_statement_ && lacks_turns()) return make_restart_error("the turns of its rows");
-  return {};
-}
-
 void RowWaiter::discard_requests() {
   requests_.clear();
   request_indexes_.clear();
+  granted_count_ = new_claim_count_ = 0;
+  has_row_lock_ = has_failed_wait_ = has_recent_refusal_ = false;
 }
 
 void RowWaiter::stop_requests() {
@@ -112,142 +155,214 @@ void RowWaiter::stop_requests() {
   discard_requests();
 }
 
+// --- Statements ---
+
+void RowWaiter::begin_statement(WaitingStatement* statement) {
+  is_in_statement_ = true;
+  statement_ = statement;
+}
+
+void RowWaiter::end_statement() {
+  is_in_statement_ = has_refusal_ = false;
+  statement_ = nullptr;
+  for (const Request& request : requests_) {
+    const auto entry = claims_.find(request.row);
+    const std::optional<RowMode> earlier_mode = find_row_mode(earlier_modes_, request.row);
+    if (request.kind == RowRequestKind::kTransient || entry == claims_.end() ||
+        earlier_mode >= request.mode) {
+      continue;
+    }
+    const std::size_t index = find_claim_index(entry->second, request.mode);
+    if (index == entry->second.size()) continue;
+    turns_.push_back({request.row, std::exchange(entry->second.at(index), 0), earlier_mode});
+    earlier_modes_[request.row] = static_cast<RowMode>(index);
+  }
+  retain_claims(0);
+  discard_requests();
+  refused_modes_.clear();
+}
+
+Result<void> RowWaiter::run_nested_statement(absl::FunctionRef<Result<void>()> execute) {
+  // The routine may be polling for a row.
+  refused_modes_.clear();
+  Result<void> result =
+      statement_ == nullptr ? execute() : statement_->run_nested_statement(execute);
+  // An error on the data can depend on the holder of a row too.
+  if (wait_handler_count_ > 0 && !has_failed_wait_ &&
+      (result || is_data_error(result.error()->code))) {
+    TRY(acquire_requested_turns());
+  }
+  return result;
+}
+
+Result<void> RowWaiter::run_with_wait_handler(absl::FunctionRef<Result<void>()> execute) {
+  // Each statement of the block then waits before it ends.
+  if (!is_in_statement_) return execute();
+  // The handler does not apply to the rows before its block.
+  TRY(acquire_requested_turns());
+  ++wait_handler_count_;
+  const absl::Cleanup leave_block = [this] { --wait_handler_count_; };
+  return execute();
+}
+
+Result<void> RowWaiter::prepare_side_effect() {
+  if (statement_ != nullptr) return statement_->prepare_side_effect();
+  if (is_in_statement_ && has_unconfirmed_turns())
+    return make_restart_error("the turns of its rows");
+  return {};
+}
+
+// --- Claims ---
+
 bool RowWaiter::has_lost_epoch() const {
-  return !turns_.empty() && epoch_ != services_.writer.get_epoch();
+  return (!turns_.empty() || !claims_.empty()) && epoch_ != services_.writer.get_epoch();
+}
+
+RowWaiter::ClaimId RowWaiter::find_claim(const Request& request) const {
+  const auto entry = claims_.find(request.row);
+  if (entry == claims_.end()) return 0;
+  const std::size_t index = find_claim_index(entry->second, request.mode);
+  return index == entry->second.size() ? 0 : entry->second.at(index);
 }
 
 bool RowWaiter::lacks_turns() const {
-  return has_lost_epoch() || std::ranges::any_of(requests_, [&](const Turn& request) {
-           return find_row_mode(statement_modes_, request.row) < request.mode;
-         });
+  return has_lost_epoch() ||
+         std::ranges::any_of(std::span(requests_).subspan(granted_count_),
+                             [&](const Request& request) { return find_claim(request) == 0; });
 }
 
-void RowWaiter::adopt_requests() {
-  std::vector<Turn> adopted = requests_;
-  for (Turn& turn : get_statement_turns()) {
-    const auto request = request_indexes_.find(turn.row);
-    if (request == request_indexes_.end() || adopted[request->second].mode > turn.mode) continue;
-    adopted[request->second].mode = turn.mode;
-    adopted[request->second].claim_id = std::exchange(turn.claim_id, 0);
+Result<bool> RowWaiter::acquire_turns() {
+  retain_claims(requests_.size());
+  const bool has_turns = TRY(claim_requested_rows());
+  for (Request& request : requests_) {
+    request.has_new_claim = false;
   }
-  release_claims(get_statement_turns());
-  turns_.resize(earlier_turn_count_);
-  turns_.insert(turns_.end(), adopted.begin(), adopted.end());
+  new_claim_count_ = 0;
+  return has_turns;
 }
 
-Result<bool> RowWaiter::acquire_turns(const RowWaitOptions& options) {
+Result<void> RowWaiter::acquire_requested_turns() {
+  if (!is_in_statement_ || TRY(claim_requested_rows())) return {};
+  return make_restart_error("the refusal of an earlier row");
+}
+
+Result<bool> RowWaiter::claim_requested_rows() {
   if (!lacks_turns()) {
-    adopt_requests();
+    granted_count_ = requests_.size();
     return true;
   }
+  const RowWaitOptions options = get_options_();
   const MonitorScope lock = services_.writer.acquire_lock();
   TRY(fiber_.wait_until_available());
   if (has_lost_epoch()) {
     if (!options.is_one_shot) return make_conflict_error("a recovery of this writer");
-    release_claims(turns_);
+    retain_claims(granted_count_ = 0);
   }
-  if (services_.row_turns.get_claim_count() + requests_.size() >
+  if (services_.row_turns.get_claim_count() + requests_.size() - granted_count_ >
       services_.limits.max_writer_row_turn_count) {
     stop_requests();
     return true;
   }
   epoch_ = services_.writer.get_epoch();
-  adopt_requests();
-  statement_modes_.clear();
   Result<bool> result = wait_for_turns(options);
-  if (!result) release_claims(get_statement_turns());
-  for (const Turn& turn : get_statement_turns()) {
-    if (turn.claim_id != 0) statement_modes_.emplace(turn.row, turn.mode);
-  }
+  has_failed_wait_ = !result;
+  has_refusal_ |= result == false;
+  // The claims of the other requests may not have the turn. If only the last one is refused, its
+  // withdrawal spares the search of all claims.
+  if (result == false && granted_count_ + 1 == requests_.size()) return false;
+  if (result != true) retain_claims(granted_count_);
   return result;
 }
 
 Result<bool> RowWaiter::wait_for_turns(const RowWaitOptions& options) {
-  const std::span<Turn> turns = get_statement_turns();
   const Priority priority = services_.scheduler.make_priority();
-  std::size_t window = turns.size();
-  std::size_t placed_count = 0;
+  std::size_t window = requests_.size();
+  std::size_t placed_count = granted_count_;
   bool has_waited = false;
-  bool has_refusal = false;
-  for (std::size_t index = 0; index < turns.size(); ++index) {
-    if (index == placed_count) {
+  for (; granted_count_ < requests_.size(); ++granted_count_) {
+    if (granted_count_ == placed_count) {
       TRY(fiber_.wait_until_available());
-      placed_count = std::min(index + std::exchange(window, 2 * window), turns.size());
-      for (Turn& turn : turns.subspan(index, placed_count - index)) {
-        if (turn.claim_id != 0) continue;
-        turn.claim_id = services_.row_turns.place_claim({.row = turn.row,
-                                                         .mode = turn.mode,
-                                                         .is_one_shot = options.is_one_shot,
-                                                         .priority = priority,
-                                                         .owner = owner_,
-                                                         .process_id = options.process_id,
-                                                         .relation_id = turn.relation_id},
-                                                        waiters_);
+      placed_count = std::min(placed_count + std::exchange(window, 2 * window), requests_.size());
+      for (Request& request : std::span(requests_).first(placed_count).subspan(granted_count_)) {
+        if (find_claim(request) != 0) continue;
+        if (!std::exchange(request.has_new_claim, true)) ++new_claim_count_;
+        claims_[request.row].at(static_cast<std::size_t>(request.mode)) =
+            services_.row_turns.place_claim({.row = request.row,
+                                             .mode = request.mode,
+                                             .is_one_shot = options.is_one_shot,
+                                             .priority = priority,
+                                             .owner = owner_,
+                                             .process_id = options.process_id,
+                                             .relation_id = request.relation_id},
+                                            waiters_);
       }
     }
-    const WaitOutcome outcome = TRY(wait_for_turn(turns.subspan(index), options));
-    has_refusal |= outcome == WaitOutcome::kRefused;
-    if (outcome != WaitOutcome::kDelayed) continue;
+    const WaitOutcome outcome = TRY(wait_for_turn(options));
+    if (outcome == WaitOutcome::kRefused) break;
+    if (outcome == WaitOutcome::kImmediate) continue;
     has_waited = true;
-    placed_count = index + 1;
+    placed_count = granted_count_ + 1;
     window = kWindowAfterWait;
   }
-  if (has_waited) TRY(runner_.renew_turn());
+  if (has_waited && !options.is_one_shot) TRY(runner_.renew_turn());
   TRY(services_.row_turns.wait_for_previous_holders(fiber_));
-  return !has_refusal;
+  return granted_count_ == requests_.size();
 }
 
-// Waits for the first of turns. If it is queued, the others are released, because PostgreSQL would
-// not have locked their rows yet.
-Result<RowWaiter::WaitOutcome> RowWaiter::wait_for_turn(std::span<Turn> turns,
-                                                        const RowWaitOptions& options) {
-  Turn& turn = turns.front();
+// Waits for the request at granted_count_. If it is queued, the later claims are released, because
+// PostgreSQL would not have locked their rows yet.
+Result<RowWaiter::WaitOutcome> RowWaiter::wait_for_turn(const RowWaitOptions& options) {
+  const Request& request = requests_[granted_count_];
+  const ClaimId claim_id = find_claim(request);
   const Writer& writer = services_.writer;
-  const auto get_status = [&] { return services_.row_turns.get_status(turn.claim_id); };
+  RowTurns& row_turns = services_.row_turns;
   const MonotonicTime start_time = writer.get_context().get_time();
   MonotonicTime search_time = start_time + options.deadlock_timeout;
   const std::uint64_t timeout_tick = writer.get_context().get_tick_count() + kClaimTimeoutTicks;
   bool is_delayed = false;
-  for (Status status = get_status(); status != Status::kHeld; status = get_status()) {
+  for (Status status = row_turns.get_status(claim_id); status != Status::kHeld;
+       status = row_turns.get_status(claim_id)) {
     const MonotonicTime now = writer.get_context().get_time();
     if (status == Status::kLost) return make_conflict_error("a recovery of this writer");
     if (status == Status::kRequested && writer.get_context().get_tick_count() >= timeout_tick) {
       return make_no_quorum_error();
     }
-    if (status == Status::kQueued && turn.kind == RowRequestKind::kConditional &&
-        options.may_refuse) {
-      for (int count = 0; count < kRefusalRoundCount && get_status() == Status::kQueued; ++count) {
-        TRY(fiber_.synchronize());
+    if (status == Status::kQueued && request.kind == RowRequestKind::kConditional) {
+      std::vector<std::uint64_t> rows = row_turns.poll_held_rows(claim_id);
+      if (now - start_time >= kRefusalTimeout) rows.push_back(request.row);
+      for (const std::uint64_t row : rows) {
+        RowMode& mode = refused_modes_.try_emplace(row, request.mode).first->second;
+        mode = std::min(mode, request.mode);
       }
-      if (get_status() != Status::kQueued) continue;
-      PROBE("row_turns.refused");
-      refused_rows_.insert(turn.row);
-      release_claims({&turn, 1});
-      return WaitOutcome::kRefused;
-    }
-    if (status == Status::kQueued && !std::exchange(is_delayed, true)) {
+      if (!rows.empty()) {
+        PROBE("row_turns.refused");
+        *std::ranges::find(claims_.at(request.row), claim_id) = 0;
+        row_turns.release_claim(claim_id);
+        return WaitOutcome::kRefused;
+      }
+    } else if (status == Status::kQueued && !std::exchange(is_delayed, true)) {
       PROBE("row_turns.waited");
-      release_claims(turns.subspan(1));
+      retain_claims(granted_count_ + 1);
       // The holder may need the pages that a retry has reserved.
       runner_.release_turn();
     }
-    if (is_delayed && options.lock_timeout > Duration::zero() &&
-        now - start_time >= options.lock_timeout) {
+    if (is_delayed && request.lock_timeout > Duration::zero() &&
+        now - start_time >= request.lock_timeout) {
       return make_error(ErrorCode::kLockNotAvailable, "canceling statement due to lock timeout");
     }
     if (is_delayed && now >= search_time) {
       if (TRY(is_deadlock_victim(options)))
         return make_error(ErrorCode::kDeadlockDetected, "deadlock detected");
       search_time = writer.get_context().get_time() + options.deadlock_timeout;
-      if (get_status() != status) continue;
+      if (row_turns.get_status(claim_id) != status) continue;
     }
     // The waiters are also notified at each tick.
     TRY(fiber_.wait_interruptibly(
         waiters_, [is_woken = false]() mutable { return std::exchange(is_woken, true); }));
     TRY(fiber_.wait_until_available());
     TRY(fiber_.wait_for_quorum([&](const WriterHealth& health) {
-      return get_status() == Status::kHeld ||
-             health.can_commit_to(services_.row_turns.get_row_segment(turn.row));
+      return row_turns.get_status(claim_id) == Status::kHeld ||
+             health.can_commit_to(row_turns.get_row_segment(request.row));
     }));
   }
   return is_delayed ? WaitOutcome::kDelayed : WaitOutcome::kImmediate;
@@ -267,43 +382,89 @@ Result<bool> RowWaiter::is_deadlock_victim(const RowWaitOptions& options) {
   return !cycle.empty() && cycle == TRY(find_cycle());
 }
 
-void RowWaiter::release_claims(std::span<Turn> turns) {
-  if (std::ranges::none_of(turns, [](const Turn& turn) { return turn.claim_id != 0; })) return;
+void RowWaiter::retain_claims(std::size_t request_count) {
+  std::vector<ClaimId> unused_ids;
+  for (auto entry = claims_.begin(); entry != claims_.end();) {
+    RowClaims& claims = entry->second;
+    RowClaims retained{};
+    const auto last_request = request_indexes_.find(entry->first);
+    for (auto index = last_request == request_indexes_.end() ? std::nullopt
+                                                             : std::optional(last_request->second);
+         index; index = requests_[*index].previous_index) {
+      const std::size_t mode_index = find_claim_index(claims, requests_[*index].mode);
+      if (*index < request_count && mode_index < claims.size())
+        retained.at(mode_index) = claims.at(mode_index);
+    }
+    for (std::size_t mode_index = 0; mode_index < claims.size(); ++mode_index) {
+      if (claims.at(mode_index) != retained.at(mode_index))
+        unused_ids.push_back(claims.at(mode_index));
+    }
+    claims = retained;
+    entry = retained == RowClaims() ? claims_.erase(entry) : std::next(entry);
+  }
+  release_claims(unused_ids);
+}
+
+void RowWaiter::release_claims(std::span<const ClaimId> ids) {
+  if (std::ranges::all_of(ids, [](ClaimId id) { return id == 0; })) return;
   const MonitorScope lock = services_.writer.acquire_lock();
-  for (Turn& turn : turns) {
-    if (turn.claim_id == 0) continue;
-    statement_modes_.erase(turn.row);
-    services_.row_turns.release_claim(std::exchange(turn.claim_id, 0));
+  for (const ClaimId id : ids) {
+    services_.row_turns.release_claim(id);
   }
 }
 
 void RowWaiter::roll_back_to(std::size_t turn_count) {
-  if (is_in_statement_ || turn_count >= turns_.size()) return;
-  release_claims(std::span(turns_).subspan(turn_count));
+  if (is_in_statement_) {
+    const std::size_t request_count = std::min(turn_count - turns_.size(), requests_.size());
+    // The rival of a routine that retries needs these rows in the meantime.
+    if (has_failed_wait_ || has_recent_refusal_) {
+      const std::size_t new_claim_count = new_claim_count_;
+      const auto is_granted = [&](const Request& request) {
+        return request.has_new_claim && find_claim(request) != 0;
+      };
+      const bool had_new_turn =
+          std::ranges::any_of(std::span(requests_).subspan(request_count), is_granted);
+      withdraw_requests(request_count);
+      if (had_new_turn) new_claim_count_ = new_claim_count;
+    }
+    has_failed_wait_ &= lacks_turns();
+    has_recent_refusal_ = false;
+    for (Request& request : std::span(requests_).subspan(request_count)) {
+      if (request.kind != RowRequestKind::kConditional || find_claim(request) != 0)
+        request.kind = RowRequestKind::kTransient;
+    }
+    return;
+  }
+  std::vector<ClaimId> ids;
   for (; turns_.size() > turn_count; turns_.pop_back()) {
     const Turn& turn = turns_.back();
+    ids.push_back(turn.claim_id);
     if (turn.earlier_mode) {
       earlier_modes_[turn.row] = *turn.earlier_mode;
     } else {
       earlier_modes_.erase(turn.row);
     }
   }
-  earlier_turn_count_ = turn_count;
+  release_claims(ids);
 }
 
 void RowWaiter::end_transaction() {
+  std::vector<ClaimId> ids;
+  for (const Turn& turn : turns_) {
+    ids.push_back(turn.claim_id);
+  }
+  for (const auto& [row, claims] : claims_) {
+    std::ranges::remove_copy(claims, std::back_inserter(ids), 0);
+  }
   if (const AttemptRef attempt = std::exchange(attempt_, nullptr);
       attempt && attempt->is_undecided()) {
-    std::vector<RowTurns::ClaimId> ids;
-    for (Turn& turn : turns_) {
-      ids.push_back(std::exchange(turn.claim_id, 0));
-    }
     const MonitorScope lock = services_.writer.acquire_lock();
     services_.row_turns.release_after(attempt, std::move(ids));
+  } else {
+    release_claims(ids);
   }
-  release_claims(turns_);
   turns_.clear();
-  earlier_turn_count_ = 0;
+  claims_.clear();
   earlier_modes_.clear();
   is_stopped_ = false;
   end_statement();

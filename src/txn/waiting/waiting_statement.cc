@@ -1,5 +1,6 @@
 #include "txn/waiting/waiting_statement.h"
 
+#include "base/check.h"
 #include "base/probe.h"
 #include "btree/search.h"
 #include "txn/conflict_error.h"
@@ -41,7 +42,7 @@ WaitingStatement::WaitingStatement(RowWaiter& waiter, Transaction& transaction, 
       first_read_number_(rows_.reads_.get_next_number()),
       has_current_snapshot_(rows_.waiting_.has_current_snapshot),
       is_protectable_(std::exchange(rows_.waiting_.protects_reads, false)) {
-  waiter.begin_statement();
+  waiter.begin_statement(this);
   rows_.waiting_.is_in_statement = true;
   rows_.waiting_.is_in_repeatable_statement = is_repeatable();
   begin_execution();
@@ -59,15 +60,32 @@ bool WaitingStatement::is_repeatable() const {
 void WaitingStatement::begin_execution() {
   statement_count_ = rows_.statement_count_;
   rows_.waiting_.has_new_lock = false;
+  nested_read_bounds_.clear();
 }
 
 bool WaitingStatement::has_nested_statement() const {
   return rows_.statement_count_ != statement_count_;
 }
 
+Result<void> WaitingStatement::run_nested_statement(absl::FunctionRef<Result<void>()> execute) {
+  // Equal bounds cancel each other, so statements without reads take no memory.
+  const auto add_bound = [&] {
+    const std::uint64_t number = rows_.reads_.get_next_number();
+    if (!nested_read_bounds_.empty() && nested_read_bounds_.back() == number) {
+      nested_read_bounds_.pop_back();
+    } else if (rows_.is_buffering_) {
+      nested_read_bounds_.push_back(number);
+    }
+  };
+  if (nesting_depth_++ == 0) add_bound();
+  Result<void> result = execute();
+  if (--nesting_depth_ == 0) add_bound();
+  return result;
+}
+
 // In PostgreSQL, that statement would have taken a snapshot after the wait.
 bool WaitingStatement::may_precede_holder() const {
-  return has_nested_statement() && (rows_.waiting_.has_new_lock || waiter_.lacks_turns());
+  return has_nested_statement() && (rows_.waiting_.has_new_lock || waiter_.has_unconfirmed_turns());
 }
 
 std::span<KeyRead> WaitingStatement::get_reads() const {
@@ -98,30 +116,32 @@ Result<bool> WaitingStatement::needs_current_snapshot() const {
   return false;
 }
 
-Result<bool> WaitingStatement::confirm_execution(RowWaitOptions wait_options) {
+Result<bool> WaitingStatement::confirm_execution() {
   rows_.reads_.end_read();
-  const bool lacks_turns = waiter_.lacks_turns();
-  const bool compares_all_reads =
-      is_repeatable() && (!has_current_snapshot_ || may_precede_holder());
-  is_protectable_ &= !may_precede_holder();
+  const bool has_new_turns = waiter_.has_unconfirmed_turns();
+  ReadScope scope = ReadScope::kNone;
+  if (is_repeatable() && !has_current_snapshot_) {
+    scope = ReadScope::kAll;
+  } else if (may_precede_holder()) {
+    // As in PostgreSQL, the outermost statement itself keeps the snapshot of its start.
+    if (is_repeatable()) scope = ReadScope::kNested;
+    is_protectable_ = false;
+  }
   std::optional<std::uint64_t> round;
-  if (compares_all_reads && !has_current_snapshot_ &&
-      (lacks_turns || TRY(needs_current_snapshot()))) {
+  if (scope == ReadScope::kAll && (has_new_turns || TRY(needs_current_snapshot()))) {
     // The round overlaps the claims.
     round = rows_.services_.writer.get_sync_points().request_round();
   }
-  wait_options.may_refuse = is_repeatable();
-  Result<bool> acquisition = waiter_.acquire_turns(wait_options);
-  // A deadlock or a timeout does not depend on the snapshot.
-  rows_.waiting_.has_current_snapshot |= !acquisition;
+  Result<bool> acquisition = waiter_.acquire_turns();
+  if (!acquisition) record_failed_wait();
   const bool has_turns = TRY(std::move(acquisition));
+  CHECK(has_turns, "an interactive statement has deferred a conditional request");
   if (round) TRY(rows_.fiber_.wait_for_round(*round));
   has_current_snapshot_ |= round.has_value();
   // On private pages, the commit finds the conflicts.
   if (!rows_.is_buffering_) return true;
   compare_locks_by_row();
-  if (!has_turns ||
-      ((lacks_turns || compares_all_reads) && TRY(has_changed_read(compares_all_reads)))) {
+  if ((has_new_turns || scope != ReadScope::kNone) && TRY(has_changed_read(scope))) {
     if (is_repeatable()) return false;
     return make_conflict_error("a concurrent update");
   }
@@ -137,12 +157,21 @@ Result<bool> WaitingStatement::confirm_execution(RowWaitOptions wait_options) {
   return true;
 }
 
-Result<void> WaitingStatement::prepare_side_effect(const RowWaitOptions& wait_options) {
-  if (is_repeatable() && (!has_current_snapshot_ || waiter_.lacks_turns() || may_precede_holder()))
-    return make_restart_error("the turns of its rows, or a current snapshot");
-  is_protectable_ = (is_protectable_ || is_repeatable()) && !waiter_.lacks_turns();
+void WaitingStatement::record_failed_wait() {
+  rows_.waiting_.has_current_snapshot = true;
+}
+
+Result<void> WaitingStatement::prepare_side_effect() {
+  if (is_repeatable()) {
+    if (!has_current_snapshot_ || waiter_.has_unconfirmed_turns() || may_precede_holder())
+      return make_restart_error("the turns of its rows, or a current snapshot");
+    is_protectable_ = true;
+  }
   options_.is_repeatable = rows_.waiting_.is_in_repeatable_statement = false;
-  if (waiter_.lacks_turns()) TRY(confirm_execution(wait_options));
+  if (!waiter_.has_unconfirmed_turns()) return {};
+  // The rest of a nested statement can precede the commit of a holder too.
+  is_protectable_ = false;
+  TRY(confirm_execution());
   return {};
 }
 
@@ -157,7 +186,7 @@ void WaitingStatement::compare_locks_by_row() const {
   }
 }
 
-Result<bool> WaitingStatement::has_changed_read(bool compares_all_reads) const {
+Result<bool> WaitingStatement::has_changed_read(ReadScope scope) const {
   Writer& writer = rows_.services_.writer;
   ReadView& view = rows_.pages_->get_view();
   OpenSnapshot newest = TRY(rows_.fiber_.open_snapshot());
@@ -175,11 +204,16 @@ Result<bool> WaitingStatement::has_changed_read(bool compares_all_reads) const {
   ReadView newest_view(writer.get_reader(), rows_.fiber_, Visibility::kCommitted,
                        std::move(newest));
   newest_view.include_commits_of(view);
+  std::uint64_t number = rows_.reads_.get_next_number() - get_reads().size();
   for (const KeyRead& read : get_reads()) {
+    const auto bound_count =
+        std::ranges::upper_bound(nested_read_bounds_, number++) - nested_read_bounds_.begin();
+    const bool is_in_scope =
+        scope == ReadScope::kAll || (scope == ReadScope::kNested && bound_count % 2 == 1);
     // The commit of another isolation level reports the changes of its other reads.
     const bool is_compared = has_turn(read) ||
                              (is_repeatable() && read.mode > ReadMode::kSnapshot) ||
-                             (compares_all_reads && read.mode >= ReadMode::kSkipping);
+                             (is_in_scope && read.mode >= ReadMode::kSkipping);
     if (!is_compared || read.has_same_leaves(newest_view)) continue;
     if (TRY(read.find_changed_key(view, newest_view, rows_))) return true;
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "txn/transaction.h"
 #include "txn/waiting/row_waiter.h"
 
@@ -39,16 +41,24 @@ class WaitingStatement {
 
   // Call after each execution, also one that has failed on the data. Returns whether its result
   // stands. If not, and the statement is not repeatable, fails with kSerializationFailure.
-  Result<bool> confirm_execution(RowWaitOptions wait_options);
+  Result<bool> confirm_execution();
+  // Call instead if the execution has failed in a wait, which does not depend on the snapshot.
+  void record_failed_wait();
+
+  // Runs execute, which is a statement of a routine.
+  Result<void> run_nested_statement(absl::FunctionRef<Result<void>()> execute);
 
   // See RowWaiter::prepare_side_effect. A restart needs confirm_execution and restart_execution.
-  Result<void> prepare_side_effect(const RowWaitOptions& wait_options);
+  Result<void> prepare_side_effect();
 
   // Prepares another execution. undo_writes must roll the transaction back to a savepoint that was
   // created after the construction. Requires is_repeatable, and that no cursor is open.
   Result<void> restart_execution(absl::FunctionRef<void()> undo_writes);
 
  private:
+  // The reads that are compared in addition to those of the rows with a turn.
+  enum class ReadScope : std::uint8_t { kNone, kNested, kAll };
+
   void begin_execution();
   // Returns whether a nested statement may have missed the commit of the previous holder of a lock
   // or turn that this execution needs.
@@ -58,7 +68,7 @@ class WaitingStatement {
   Result<bool> is_missing_parent(const KeyRead& read) const;
   Result<bool> needs_current_snapshot() const;
   void compare_locks_by_row() const;
-  Result<bool> has_changed_read(bool compares_all_reads) const;
+  Result<bool> has_changed_read(ReadScope scope) const;
   [[nodiscard]] Result<void> protect_reads() const;
 
   RowWaiter& waiter_;
@@ -71,6 +81,9 @@ class WaitingStatement {
   bool has_current_snapshot_;
   // Its reads may be protected even if it is not repeatable.
   bool is_protectable_;
+  int nesting_depth_ = 0;
+  // The numbers at which the reads of the execution's nested statements begin and end, alternately.
+  std::vector<std::uint64_t> nested_read_bounds_;
 };
 
 }  // namespace quorate

@@ -122,9 +122,15 @@ LogEntry ProtocolObserver::restore_omitted_redo(Slot slot, const LogEntry& entry
   LogEntry restored{.header = entry.header};
   for_each_attempt(entry.attempts, [&](AttemptRecords& attempt) {
     const AttemptId id{entry.header.position.epoch, attempt.sequence};
-    // A no-op is logged with has_row_turns, and a spill is not.
-    const bool is_spill =
-        logs_.at(slot).zero_priority_attempts.contains(id) && !attempt.has_row_turns();
+    // A no-op has a record without an operation, or one that repeats a truncation.
+    const auto is_no_op_record = [&](const Record& record) {
+      const std::string_view redo = redo_by_version.at({record.page, record.base_version});
+      return redo == encode(PageOperation(NoOperation())) ||
+             (redo.starts_with(encode(PageOperation(TruncateAtKey())).front()) &&
+              redo.substr(0, redo.size() / 2) == redo.substr(redo.size() / 2));
+    };
+    const bool is_spill = logs_.at(slot).zero_priority_attempts.contains(id) &&
+                          std::ranges::none_of(attempt.records, is_no_op_record);
     const std::ptrdiff_t new_page_count =
         std::ranges::count(attempt.records, PageVersion{0}, &Record::base_version);
     for (Record& record : attempt.records) {

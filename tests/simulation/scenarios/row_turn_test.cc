@@ -13,12 +13,14 @@ class RowTurnScenario : public Scenario {
     explicit Claimant(WriterProcess& process)
         : runner(process.engine.create_runner()), fibers(process.loop, kStackBytes) {
       fibers.spawn([this] {
-        const auto list_no_queues = [] { return Result<std::vector<LockQueue>>(); };
         RowWaiter& waiter = runner->get_row_waiter();
+        waiter.set_option_source([] {
+          return RowWaitOptions{.deadlock_timeout = 1s, .list_lock_queues = [] {
+                                  return Result<std::vector<LockQueue>>();
+                                }};
+        });
         waiter.request_row(/*relation_id=*/1, get_system_tree(0), "row", RowMode::kUpdate);
-        has_turn =
-            waiter.acquire_turns({.deadlock_timeout = 1s, .list_lock_queues = list_no_queues})
-                .value();
+        has_turn = waiter.acquire_turns().value();
       });
     }
 

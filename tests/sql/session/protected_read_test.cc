@@ -34,6 +34,21 @@ TEST_F(ProtectedReadTest, FindsAnOptimisticWriteThatHasMovedToASpilledLeaf) {
   EXPECT_THAT(reader_.execute_query("COMMIT"), has_responses("ERROR 40001"));
 }
 
+TEST_F(ProtectedReadTest, IgnoresASpillOfAWaitingSession) {
+  waiting_.run_statements({"UPDATE events SET note = 'new'", kSpillingInsertion});
+  cluster_.get_scheduler().run_for(100ms);
+  reader_.run_statements({"COMMIT"});
+}
+
+TEST_F(ProtectedReadTest, IgnoresTheOutcomeOfARolledBackTransaction) {
+  for (const char* ending : {"ROLLBACK", "COMMIT"}) {
+    waiting_.run_statements(
+        {"BEGIN", "SELECT pg_current_xact_id()", "UPDATE events SET note = 'new'", ending});
+    cluster_.get_scheduler().run_for(1000ms);
+  }
+  reader_.run_statements({"COMMIT"});
+}
+
 TEST_F(ProtectedReadTest, FindsTheWriteOfASessionThatHasPassedATableLock) {
   reader_.run_statements({"ROLLBACK"});
   optimistic_.run_statements({"CREATE TABLE periods (id int PRIMARY KEY, total int)",
