@@ -14,8 +14,7 @@ The reader compared names, types and checks. It could not compare defaults, beca
 
 ## Fix
 
-An `ALTER TABLE` that changes a table marks its exclusive lock, as `LOCK TABLE` does, unless PostgreSQL takes a weaker lock for all its actions. `DROP INDEX`
-and `DROP TRIGGER` mark nothing yet.
+An `ALTER TABLE` that changes a table marks its exclusive lock, as `LOCK TABLE` does, unless PostgreSQL takes a weaker lock for all its actions. So do `DROP TRIGGER`, and `DROP INDEX` beside another statement.
 
 ## Cost
 
@@ -23,4 +22,4 @@ More forms of `ALTER TABLE` give `40001` to open readers of the table.
 
 ## Test
 
-That script, in `tests/regressions`.
+That script, in `tests/regressions`, and `reader_passes_drop_of_index.py`.

@@ -5,8 +5,6 @@
 
 #include "base/overloaded.h"
 #include "sql/catalog/default_format_scope.h"
-#include "sql/catalog/partitions.h"
-#include "sql/catalog/relation_uses.h"
 #include "sql/ddl/column_type.h"
 #include "sql/ddl/constraints.h"
 #include "sql/ddl/dependencies.h"
@@ -372,22 +370,12 @@ bool is_drop_postponed(const ast::AlterTable& statement, const ast::TableAction&
   return is_read;
 }
 
-// Returns whether PostgreSQL takes an ACCESS EXCLUSIVE lock for action.
-bool excludes_readers(const ast::TableAction& action) {
-  const auto* constraint = std::get_if<ast::ConstraintDefinition>(&action);
-  if (constraint != nullptr) return !std::holds_alternative<ast::ForeignKeyDefinition>(*constraint);
-  return !std::holds_alternative<ast::ValidateConstraint>(action) &&
-         !std::holds_alternative<ast::SetColumnHint>(action) &&
-         !std::holds_alternative<ast::EnableTriggers>(action);
-}
-
 }  // namespace
 
 Result<void> alter_table(CatalogEditor& editor, const ast::AlterTable& statement,
                          bool is_standalone) {
   const TableSchema* table = TRY(editor.resolve_table(statement.table, statement.if_exists));
   if (table == nullptr) return {};
-  const auto members = list_table_hierarchy(editor.get_catalog(), *table);
   std::multimap<Pass, const ast::TableAction*> actions;
   std::vector<const ast::SetColumnType*> type_changes;
   for (const ast::TableAction& action : statement.actions) {
@@ -416,12 +404,6 @@ Result<void> alter_table(CatalogEditor& editor, const ast::AlterTable& statement
             : apply_action(table->id, *action));
     for (const auto& [id, columns] : state.converted_columns) {
       TRY(revalidate_constraints(editor.get_context(), editor.get_table(id), columns));
-    }
-  }
-  if (!is_temporary_id(table->id) && std::ranges::any_of(statement.actions, excludes_readers)) {
-    for (const TableSchema* member : members) {
-      if (&editor.get_table(member->id) != member)
-        editor.get_transaction().mark_schema_change(get_exclusive_lock_id(member->id));
     }
   }
   return {};

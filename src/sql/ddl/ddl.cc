@@ -1,6 +1,7 @@
 #include "sql/ddl/ddl.h"
 
 #include "base/overloaded.h"
+#include "sql/catalog/relation_uses.h"
 #include "sql/ddl/alter_table.h"
 #include "sql/ddl/catalog_editor.h"
 #include "sql/ddl/comments.h"
@@ -26,6 +27,27 @@
 #include "sql/plan/privileges.h"
 
 namespace quorate {
+namespace {
+
+bool is_access_exclusive(const ast::TableAction& action) {
+  const auto* constraint = std::get_if<ast::ConstraintDefinition>(&action);
+  if (constraint != nullptr) return !std::holds_alternative<ast::ForeignKeyDefinition>(*constraint);
+  return !std::holds_alternative<ast::ValidateConstraint>(action) &&
+         !std::holds_alternative<ast::SetColumnHint>(action) &&
+         !std::holds_alternative<ast::EnableTriggers>(action);
+}
+
+// Returns whether PostgreSQL takes an ACCESS EXCLUSIVE lock on the tables that statement changes
+// and keeps. A standalone DROP INDEX can be CONCURRENTLY.
+bool excludes_readers(const ast::DdlStatement& statement, bool is_standalone) {
+  if (const auto* body = std::get_if<ast::AlterTable>(&statement.body))
+    return std::ranges::any_of(body->actions, is_access_exclusive);
+  if (const auto* body = std::get_if<ast::ChangeTrigger>(&statement.body)) return !body->comment;
+  const auto* drop = std::get_if<ast::DropObjects>(&statement.body);
+  return drop != nullptr && drop->kind == ast::ObjectKind::kIndex && !is_standalone;
+}
+
+}  // namespace
 
 Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, const DdlParameters& parameters,
                               StatementContext& context, std::shared_ptr<const Catalog> catalog,
@@ -91,6 +113,12 @@ Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, const DdlParam
   }
   if (is_temporary) return editor.take_result();
   TRY(update_all_partitions(editor, old_catalog));
+  if (excludes_readers(statement, is_standalone)) {
+    for (const ObjectId id : context.used_trees.get_altered_table_ids()) {
+      if (old_catalog.find_any_object(id) != editor.get_catalog().find_any_object(id))
+        context.transaction->mark_schema_change(get_exclusive_lock_id(id));
+    }
+  }
   if (editor.has_changed_type_name()) TRY(rebuild_type_name_indexes(editor));
   if (editor.has_changed_type_name() || has_changed_partitioned_table(editor, old_catalog))
     TRY(update_published_tables(editor));
