@@ -19,7 +19,7 @@ Stored expressions have a cast on each literal, so they keep their values. An ol
 
 ## Cost
 
-An element that is too long gives `22001`, as in PostgreSQL. The domain's constraints are not checked for such a literal, and an argument of a polymorphic routine is still read as the base type.
+An element that is too long gives `22001`, as in PostgreSQL. The domain's constraints are not checked for such a literal.
 
 ## Test
 

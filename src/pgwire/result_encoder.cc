@@ -100,7 +100,7 @@ Result<void> ResultEncoder::append_value(const Value& value, TypeId type, ValueF
   } else if (format == ValueFormat::kText) {
     append_with_length(output, [&] { result = append_text(type, value, *context_, output); });
   } else {
-    append_with_length(output, [&] { append_binary(type, value, output); });
+    append_with_length(output, [&] { append_binary(type, value, output, context_->object_names); });
   }
   return result;
 }

@@ -262,7 +262,8 @@ Result<void> append_text(TypeId type, const Value& value, const EvaluationContex
   return {};
 }
 
-void append_binary(TypeId type, const Value& value, std::string& output) {
+void append_binary(TypeId type, const Value& value, std::string& output,
+                   ObjectNameResolver* names) {
   if (get_fixed_width(type)) {
     append_fixed_width(type, value, output);
   } else if (type == kNumeric) {
@@ -272,9 +273,9 @@ void append_binary(TypeId type, const Value& value, std::string& output) {
   } else if (is_bit_type(type)) {
     append_packed_bits(value.get_string(), output);
   } else if (is_record_type(type)) {
-    append_binary_record(RecordView(value), output);
+    append_binary_record(RecordView(value), output, names);
   } else if (is_array_type(type)) {
-    append_binary_array(type, value, output);
+    append_binary_array(type, value, output, names);
   } else {
     if (type == kJsonb) output += kJsonbWireVersion;
     output += get_text(type, value);

@@ -21,7 +21,9 @@ Result<Value> parse_binary(Type type, std::string_view bytes, const EvaluationCo
 // a part, once the text of an array exceeds kMaxRowValueBytes.
 Result<void> append_text(TypeId type, const Value& value, const EvaluationContext& context,
                          std::string& output);
-void append_binary(TypeId type, const Value& value, std::string& output);
+// Without names, a record gives the base type for a field of a domain.
+void append_binary(TypeId type, const Value& value, std::string& output,
+                   ObjectNameResolver* names = nullptr);
 
 // Returns the text format, or "null". Where append_text fails, that is the appended part, which
 // no value can hold.

@@ -332,21 +332,22 @@ std::vector<ScopeColumn> add_set_function(const Clause& clause, plan::SetFunctio
   return columns;
 }
 
-// Returns the current row of a built-in set-returning call as one value. Its first column is NULL
+// Returns the current row of a built-in set-returning call as one value. All its columns are NULL
 // only once the call has ended, which another call of the select list can outlast.
 Expression make_row_value(StatementState& state, std::span<const ScopeColumn> columns) {
   if (columns.size() == 1) return columns[0].make_reference();
   std::vector<OutputColumn> fields;
   fields.reserve(columns.size());
+  Expression has_ended = make_expression(plan::Construct::kAnd, plan::kBooleanType);
   for (const ScopeColumn& column : columns) {
     fields.push_back({column.name, column.make_reference()});
+    has_ended.operands.push_back(
+        make_expression(plan::Construct::kIsNull, plan::kBooleanType, column.make_reference()));
   }
   Expression row = make_record_constructor(state, std::move(fields));
   const Type type = row.type;
-  return make_expression(
-      plan::Construct::kCase, type,
-      make_expression(plan::Construct::kIsNull, plan::kBooleanType, columns[0].make_reference()),
-      make_expression(plan::Constant{}, type), std::move(row));
+  return make_expression(plan::Construct::kCase, type, std::move(has_ended),
+                         make_expression(plan::Constant{}, type), std::move(row));
 }
 
 // JDBC declares the parameter for a result as void. As in PostgreSQL, it is no argument of a

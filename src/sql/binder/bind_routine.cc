@@ -330,6 +330,14 @@ Result<Expression> make_routine_call(StatementState& state, const Candidate& can
                                      std::vector<Expression>& arguments) {
   const RoutineSchema& routine = *candidate.routine;
   const std::vector<TypeId> types = get_type_ids(arguments);
+  // Only a polymorphic parameter gets the domain of another argument.
+  std::vector<TypeId> polymorphic_types;
+  for (const TypeId type : candidate.overload.parameter_types) {
+    polymorphic_types.push_back(is_polymorphic_type(type)
+                                    ? TRY(instantiate_type({type}, candidate.overload, types)).id
+                                    : TypeId::kNone);
+  }
+  TRY(read_domain_operands(state, arguments, polymorphic_types));
   RoutineCall call{.id = routine.id};
   call.result_type = TRY(instantiate_type(routine.result_type, candidate.overload, types));
   Expression result{.type = call.result_type};

@@ -118,6 +118,12 @@ Result<Expression> bind_quantified_comparison(const Clause& clause, const ast::S
     Expression& output = subquery.query.outputs[index];
     ResolvedPredicate resolved = TRY(resolve_predicate(name, value.type.id, output.type.id));
     TRY(check_record_comparison(clause.state, value.type, output.type));
+    if (value.type.id == TypeId::kUnknown) {
+      std::array operands{std::move(value), Expression{.type = output.type}};
+      TRY(read_domain_operands(clause.state, operands,
+                               std::array{resolved.left_type, resolved.right_type}));
+      value = std::move(operands[0]);
+    }
     TRY(coerce_compared_value(clause.state, value, resolved.left_type));
     TRY(coerce_compared_value(clause.state, output, resolved.right_type));
     apply_collation(std::max(derive_collation(value), derive_column_collation(output)),

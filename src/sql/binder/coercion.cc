@@ -272,8 +272,12 @@ bool ignores_typmod(StatementState& state, const Expression& value, Type type) {
   return read_as(type) != read_as({type.id}) && state.uses_first_syntax_version();
 }
 
-bool has_element_typmod(Type type) {
-  return type.is_domain() && is_array_type(type.domain) && type.typmod != kNoTypmod;
+// Returns the array of a domain with a typmod that type is, or that it is a domain over.
+std::optional<Type> find_domain_array(const StatementState& state, Type type) {
+  if (type.typmod == kNoTypmod) return std::nullopt;
+  const std::optional<Type> element = find_element_domain(state, type);
+  if (!element) return std::nullopt;
+  return Type{type.id, type.typmod, *find_array_type(element->domain)};
 }
 
 // Reads value with the typmod of domain, if it is untyped. The result has the base type.
@@ -381,12 +385,16 @@ Result<void> coerce_arguments(StatementState& state, std::span<Expression> argum
 
 Result<void> read_domain_operands(StatementState& state, std::span<Expression> operands,
                                   std::span<const TypeId> types) {
-  const auto array = std::ranges::find_if(operands, has_element_typmod, &Expression::type);
-  if (array == operands.end() || types[array - operands.begin()] != array->type.id) return {};
-  const Type array_type = array->type;
+  std::optional<Type> array;
+  for (std::size_t index = 0; !array && index < operands.size(); ++index) {
+    if (types[index] == operands[index].type.id)
+      array = find_domain_array(state, operands[index].type);
+  }
+  if (!array) return {};
+  const Type array_type = *array;
   const Type element_type = find_element_domain(state, array_type).value_or(Type());
   const auto has_other_type = [&](const Expression& operand) {
-    return (operand.type.id == array_type.id && operand.type != array_type) ||
+    return (operand.type.id == array_type.id && find_domain_array(state, operand.type) != array) ||
            (operand.type.id == element_type.id && operand.type != element_type);
   };
   if (std::ranges::any_of(operands, has_other_type)) return {};
@@ -418,10 +426,12 @@ Result<Type> coerce_to_common_type(StatementState& state, std::span<Expression* 
   const Type common_type = TRY(select_common_type(types, construct));
   // If all typed inputs are arrays of one domain, the others are read with its typmod.
   std::erase(types, Type{TypeId::kUnknown});
-  const bool has_one_domain = !types.empty() && has_element_typmod(types.front()) &&
-                              std::ranges::count(types, types.front()) == std::ssize(types);
+  const bool has_one_type =
+      !types.empty() && std::ranges::count(types, types.front()) == std::ssize(types);
+  const std::optional<Type> array =
+      has_one_type ? find_domain_array(state, types.front()) : std::nullopt;
   for (Expression* expression : expressions) {
-    if (has_one_domain) TRY(read_as_domain(state, *expression, types.front()));
+    if (array) TRY(read_as_domain(state, *expression, *array));
     *expression = TRY(coerce_expression(state, std::move(*expression), common_type));
   }
   return common_type;

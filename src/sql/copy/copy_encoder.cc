@@ -71,8 +71,9 @@ void CopyEncoder::append_binary_row(std::span<const Value> row) {
     if (row[index].is_null()) {
       append_big_endian(kNullLength, pending_output_);
     } else {
-      append_with_length(pending_output_,
-                         [&] { append_binary(types[index].id, row[index], pending_output_); });
+      append_with_length(pending_output_, [&] {
+        append_binary(types[index].id, row[index], pending_output_, context_->object_names);
+      });
     }
   }
 }

@@ -43,7 +43,12 @@ class Interpreter {
         program_(compiled.program),
         variables_(variables),
         result_(result),
-        sql_(context, compiled, variables) {}
+        sql_(context, compiled, variables) {
+    visible_variables_.reserve(program_.parameter_variables.size());
+    for (const VariableIndex index : program_.parameter_variables) {
+      visible_variables_.push_back({program_.signature.name, index});
+    }
+  }
 
   Result<std::optional<TypedValue>> run_program() {
     TRY(variables_.define_variable(program_.found_variable,
@@ -53,6 +58,12 @@ class Interpreter {
   }
 
  private:
+  struct VisibleVariable {
+    // That of its block or loop, or the name of the routine.
+    std::string_view label;
+    VariableIndex index = 0;
+  };
+
   Result<PendingJump> execute_statement(const Statement& statement) {
     Result<PendingJump> result =
         std::visit([this](const auto& body) { return this->execute_body(body); }, statement.body);
@@ -95,15 +106,16 @@ class Interpreter {
   Result<Type> resolve_copied_type(std::string_view name) {
     const ast::Expression expression = TRY(parse_expression(name));
     const auto* reference = std::get_if<ast::ColumnReference>(&expression.node);
+    for (const auto& [label, index] : std::views::reverse(visible_variables_)) {
+      if (reference != nullptr && program_.variables[index].name == reference->column &&
+          reference->schema.empty() && (reference->table.empty() || reference->table == label)) {
+        return TRY(variables_.get_value(index)).type;
+      }
+    }
     if (reference != nullptr && !reference->table.empty()) {
       const Columns columns = TRY(get_table_columns(name.substr(0, name.rfind('.'))));
       const auto column = std::ranges::find(*columns, reference->column, &ResultColumn::name);
       if (column != columns->end()) return column->type;
-    } else if (reference != nullptr) {
-      for (const VariableIndex index : std::views::reverse(visible_variables_)) {
-        if (program_.variables[index].name == reference->column)
-          return TRY(variables_.get_value(index)).type;
-      }
     }
     return make_error(ErrorCode::kSyntaxError, "{}%TYPE names no variable or column", name);
   }
@@ -128,7 +140,7 @@ class Interpreter {
     return make_error(ErrorCode::kFeatureNotSupported, "%ROWTYPE of {} is not supported", name);
   }
 
-  Result<void> declare_variable(VariableIndex index) {
+  Result<void> declare_variable(VariableIndex index, std::string_view label) {
     const Declaration& declaration = program_.variables[index];
     if (declaration.is_cursor) {
       cursors_.declare_cursor(index);
@@ -145,7 +157,7 @@ class Interpreter {
                   .first;
     }
     TRY(variables_.declare_variable(index, entry->second));
-    visible_variables_.push_back(index);
+    visible_variables_.push_back({label, index});
     if (!declaration.default_value) {
       // A domain can forbid NULL.
       const Variable& variable = variables_.get_variable(index);
@@ -164,7 +176,7 @@ class Interpreter {
       visible_variables_.resize(count);
     };
     for (const VariableIndex index : block.variables) {
-      TRY(declare_variable(index));
+      TRY(declare_variable(index, block.label));
     }
     PendingJump jump =
         TRY(block.handlers.empty() ? execute_statements(block.body) : execute_with_handlers(block));
@@ -266,6 +278,8 @@ class Interpreter {
                         "the step of FOR is {}, but must be positive", step);
     }
     TRY(variables_.declare_variable(range.variable, {TypeId::kInt4}));
+    visible_variables_.push_back({loop.label, range.variable});
+    const absl::Cleanup hide_variable = [this] { visible_variables_.pop_back(); };
     return run_iterations(loop, [&](std::size_t count) -> Result<bool> {
       const std::int64_t value =
           first + (static_cast<std::int64_t>(count) * (range.is_reversed ? -step : step));
@@ -441,8 +455,8 @@ class Interpreter {
   }
 
   Result<PendingJump> execute_body(const Assignment& assignment) {
-    const Value index =
-        assignment.index ? TRY(sql_.evaluate_as(*assignment.index, TypeId::kInt4)) : Value();
+    const TypedValue index =
+        assignment.index ? TRY(sql_.evaluate_value(*assignment.index)) : TypedValue();
     const TypedValue value = TRY(sql_.evaluate_value(assignment.value));
     TRY(assignment.index ? variables_.assign_element(assignment.target, index, value)
                          : variables_.assign_value(assignment.target, value));
@@ -529,7 +543,7 @@ class Interpreter {
   bool is_atomic_ = context_.nested->is_atomic();
   std::optional<TypedValue> returned_value_;
   // Those of the enclosing blocks, in the order of their declarations.
-  std::vector<VariableIndex> visible_variables_ = program_.parameter_variables;
+  std::vector<VisibleVariable> visible_variables_;
   // The context of the error that is leaving the program names its line.
   bool has_located_error_ = false;
   // That of the innermost running handler.

@@ -116,6 +116,10 @@ Result<NestedResult> SqlRunner::execute_query(const Query& query, RowConsumer co
 }
 
 Result<TypedValue> SqlRunner::evaluate_value(const Sql& expression) {
+  if (const std::optional<VariableIndex> index = expression.variable;
+      index && variables_.get_variable(*index).kind == Variable::Kind::kRecord) {
+    return variables_.get_value(*index);
+  }
   const std::shared_ptr<BoundSql> bound = TRY(get_bound_sql(expression));
   if (const std::shared_ptr<const plan::Expression> plain = find_expression(*bound)) {
     TRY(load_parameters(*bound));
@@ -247,11 +251,12 @@ Result<void> SqlRunner::assign_outputs(const BoundSql& bound, const Plan& plan,
     const std::optional<std::uint32_t> parameter_index = (*plan.call_outputs)[index];
     if (!parameter_index) {
       return make_error(ErrorCode::kSyntaxError,
-                        R"(the argument for output parameter "{}" is not a scalar variable)",
+                        R"(the argument for output parameter "{}" is not a variable)",
                         plan.columns[index].name);
     }
     const BoundSql::Source& source = bound.parameters[*parameter_index];
-    Target target{.variable = source.variable};
+    Target target{.variable = source.variable,
+                  .is_constant = program_.variables[source.variable].is_constant};
     if (source.part == BoundSql::Source::Part::kField) {
       target.field_name =
           (*variables_.get_variable(source.variable).columns)[source.field_index].name;
@@ -320,8 +325,10 @@ Result<BoundSql> SqlRunner::bind_sql(const Sql& sql) const {
                          .number = static_cast<int>(types.size()) + 1,
                          .has_fields = variable.has_fields(),
                          .row_type = variable.row_type};
-    if (program_.signature.is_trigger && index == program_.parameter_variables.back())
-      bound.names.trigger_arguments_number = entry.number;
+    // An alias shares the number, by which the binder recognizes TG_ARGV.
+    if (int& number = bound.names.trigger_arguments_number;
+        program_.is_trigger_argument_array(index))
+      entry.number = number = number == 0 ? entry.number : number;
     if (variable.kind != Variable::Kind::kScalar)
       entry.kind = variable.columns ? kRecord : kUnassignedRecord;
     for (std::size_t field_index = 0; field_index < variable.values.size(); ++field_index) {
@@ -330,7 +337,7 @@ Result<BoundSql> SqlRunner::bind_sql(const Sql& sql) const {
       types.push_back(field.type);
       entry.field_names.push_back(field.name);
     }
-    if (variable.kind == Variable::Kind::kRow) {
+    if (variable.row_type != TypeId::kRecord) {
       bound.parameters.push_back({index, 0, BoundSql::Source::Part::kNullFlag});
       types.push_back({TypeId::kBool});
     }

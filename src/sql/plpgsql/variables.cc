@@ -177,7 +177,11 @@ Result<void> Variables::assign_record(VariableIndex index, const TypedValue& sou
                            ? source.value
                            : TRY(convert_value(source, {variable.row_type}));
   const Target target{.variable = index};
-  return assign_row({&target, 1}, TRY(get_record_columns(record)), RecordView(record).get_fields());
+  const RecordView view(record);
+  TRY(assign_row({&target, 1}, source.columns ? source.columns : TRY(get_record_columns(record)),
+                 view.get_fields()));
+  if (!is_row) set_row_type(index, view.get_type());
+  return {};
 }
 
 Result<void> Variables::reset_variable(VariableIndex index, Variable::Kind kind, Columns columns) {
@@ -261,14 +265,14 @@ Result<void> Variables::assign_value(const Target& target, const TypedValue& sou
       TRY(replace_field({variable.values[field_index], field->type}, subfield_name, "", source)));
 }
 
-Result<void> Variables::assign_element(const Target& target, const Value& subscript,
+Result<void> Variables::assign_element(const Target& target, const TypedValue& subscript,
                                        const TypedValue& source) {
   const Target& selected = select_target(target);
   TRY(check_assignable(program_, selected));
   const VariableIndex index = selected.variable;
   const auto [array, type, columns] = TRY(get_value(index));
   if (!selected.field_name.empty() || !is_array_type(type.id)) return make_element_error();
-  const Value& number = subscript;
+  const Value number = TRY(convert_value(subscript, {TypeId::kInt4}));
   if (number.is_null())
     return make_error(ErrorCode::kNullValueNotAllowed, "the subscript of an assignment is NULL");
   const int lower_bound = program_.is_trigger_argument_array(index) ? 0 : 1;
@@ -293,7 +297,8 @@ Result<void> Variables::assign_row(std::span<const Target> targets, const Column
   // As in PostgreSQL, a missing field is NULL, and an additional one is ignored.
   const auto get_field = [&](std::size_t index) {
     if (index >= columns->size()) return TypedValue{.type = {TypeId::kText}};
-    return TypedValue{row.empty() ? Value() : row[index], (*columns)[index].type};
+    if (row.empty()) return TypedValue{.type = (*columns)[index].type.get_base_type()};
+    return TypedValue{row[index], (*columns)[index].type};
   };
   const Target& first = select_target(targets.front());
   TRY(check_assignable(program_, first));
@@ -308,13 +313,14 @@ Result<void> Variables::assign_row(std::span<const Target> targets, const Column
     return make_error(ErrorCode::kFeatureNotSupported,
                       "assigning a row to a variable of a domain is not supported");
   }
-  // A failed conversion leaves the variable unchanged.
+  // A failed conversion leaves the variable unchanged. Without a row, no domain is checked.
   const bool is_row = variable.kind == Variable::Kind::kRow;
   const TypeId type = is_row ? variable.row_type : TypeId::kRecord;
   const Columns fields = is_row ? TRY(get_columns({type})) : columns;
   absl::InlinedVector<Value, kInlineFieldCount> values;
   for (const ResultColumn& field : *fields) {
-    values.push_back(TRY(convert_value(get_field(values.size()), field.type)));
+    values.push_back(row.empty() ? Value()
+                                 : TRY(convert_value(get_field(values.size()), field.type)));
   }
   TRY(reset_variable(first.variable, variable.kind, fields));
   set_row_type(first.variable, type);

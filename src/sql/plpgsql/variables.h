@@ -111,7 +111,7 @@ class Variables {
   // memory of a statement.
   Result<void> assign_value(const Target& target, const TypedValue& source);
   // Extends the array with NULLs as needed.
-  Result<void> assign_element(const Target& target, const Value& subscript,
+  Result<void> assign_element(const Target& target, const TypedValue& subscript,
                               const TypedValue& source);
   // row is empty to assign NULLs.
   Result<void> assign_row(std::span<const Target> targets, const Columns& columns,

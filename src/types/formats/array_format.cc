@@ -167,7 +167,8 @@ Result<Value> read_binary_array(TypeId type, ByteReader& reader, const Evaluatio
   return Value::from_array(std::move(elements));
 }
 
-void append_binary_array(TypeId type, const Value& array, std::string& output) {
+void append_binary_array(TypeId type, const Value& array, std::string& output,
+                         ObjectNameResolver* names) {
   const std::span<const Value> elements = array.get_array();
   const bool has_dimension = !elements.empty() || is_vector_type(type);
   append_big_endian<std::int32_t>(has_dimension ? 1 : 0, output);
@@ -178,7 +179,7 @@ void append_binary_array(TypeId type, const Value& array, std::string& output) {
   append_big_endian<std::int32_t>(get_lower_bound(type), output);
   for (const Value& element : elements) {
     yield_if_slice_expired();
-    append_binary_element(get_element_type(type), element, output);
+    append_binary_element(get_element_type(type), element, output, names);
   }
 }
 

@@ -19,6 +19,7 @@ Result<void> append_array(TypeId type, const Value& array, const EvaluationConte
                           std::string& output);
 
 Result<Value> read_binary_array(TypeId type, ByteReader& reader, const EvaluationContext& context);
-void append_binary_array(TypeId type, const Value& array, std::string& output);
+void append_binary_array(TypeId type, const Value& array, std::string& output,
+                         ObjectNameResolver* names);
 
 }  // namespace quorate

@@ -28,9 +28,10 @@ inline Result<Value> read_binary_element(Type type, ByteReader& reader,
   return reader.has_failed() ? Value() : parse_binary(type, bytes, context);
 }
 
-inline void append_binary_element(TypeId type, const Value& value, std::string& output) {
+inline void append_binary_element(TypeId type, const Value& value, std::string& output,
+                                  ObjectNameResolver* names) {
   std::string bytes;
-  if (!value.is_null()) append_binary(type, value, bytes);
+  if (!value.is_null()) append_binary(type, value, bytes, names);
   append_big_endian(value.is_null() ? -1 : static_cast<std::int32_t>(bytes.size()), output);
   output += bytes;
 }

@@ -117,11 +117,18 @@ Result<Value> read_binary_record(TypeId type, ByteReader& reader,
   });
 }
 
-void append_binary_record(RecordView record, std::string& output) {
+void append_binary_record(RecordView record, std::string& output, ObjectNameResolver* names) {
+  // A value has no domains, but asyncpg compares the type of each field with pg_attribute.
+  const std::vector<RecordField> fields =
+      names == nullptr || record.get_type() == TypeId::kRecord
+          ? std::vector<RecordField>()
+          : names->list_fields(record.get_type()).value_or(std::vector<RecordField>());
   append_big_endian(static_cast<std::uint32_t>(record.get_fields().size()), output);
   for (std::size_t index = 0; index < record.get_fields().size(); ++index) {
-    append_big_endian(get_oid(record.get_field_type(index)), output);
-    append_binary_element(record.get_field_type(index), record.get_fields()[index], output);
+    const TypeId type = record.get_field_type(index);
+    const bool is_declared = index < fields.size() && fields[index].type.id == type;
+    append_big_endian(get_oid(is_declared ? fields[index].type.get_declared_id() : type), output);
+    append_binary_element(type, record.get_fields()[index], output, names);
   }
 }
 

@@ -17,6 +17,6 @@ Result<void> append_record(RecordView record, const EvaluationContext& context,
                            std::string& output);
 
 Result<Value> read_binary_record(TypeId type, ByteReader& reader, const EvaluationContext& context);
-void append_binary_record(RecordView record, std::string& output);
+void append_binary_record(RecordView record, std::string& output, ObjectNameResolver* names);
 
 }  // namespace quorate

@@ -11,6 +11,9 @@ SELECT id, (CASE WHEN id = 2 THEN '{5}' ELSE delays END)::text, fallback::text, 
 SELECT d::text FROM (SELECT delays FROM plans UNION ALL SELECT '{3}') AS s (d);
 SELECT id, '1' = ANY (delays), array_to_string(codes || codes, ', and ') FROM plans;
 SELECT id FROM plans WHERE coalesce(codes, '{BER}') = '{BER}';
+CREATE DOMAIN schedule AS days[];
+CREATE FUNCTION append_element(anyarray, anyelement, interval) RETURNS text LANGUAGE sql AS 'SELECT ($1 || $2)::text || $3';
+SELECT delays::schedule = '{1}', coalesce(delays::schedule, '{2}')::text, '{1}' IN (SELECT delays), append_element(delays, '90', '90') FROM plans;
 PREPARE find_plan AS SELECT id FROM plans WHERE delays = $1;
 EXECUTE find_plan('{1}');
 CREATE VIEW short_plans AS SELECT id FROM plans WHERE delays = '{1}';

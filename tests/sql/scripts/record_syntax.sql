@@ -15,6 +15,7 @@ SELECT count(*) FROM scans GROUP BY (id, depot) IS NOT NULL HAVING (id, depot) I
 CREATE FUNCTION list_pairs(OUT a int, OUT b text) RETURNS SETOF record LANGUAGE sql AS $$ VALUES (1, 'x'), (NULL, NULL) $$;
 SELECT jsonb_each('{"a": 1}')::text, generate_series(1, 2);
 SELECT (jsonb_each_text('{"a": null}')).*, generate_series(1, 2);
+SELECT information_schema._pg_expandarray(ARRAY[NULL, 6])::text, generate_series(1, 3);
 SELECT list_pairs()::text, generate_series(1, 3);
 SELECT (list_pairs()).*, generate_series(1, 3);
 SELECT (entry).key, count(*) FROM (SELECT jsonb_each('{"a": 1, "b": 2}') AS entry) AS s GROUP BY 1;

@@ -3,6 +3,10 @@ CREATE TABLE results (id serial, value text);
 CREATE PROCEDURE add_result(value anyelement) LANGUAGE sql AS 'INSERT INTO results (value) VALUES (value::text)';
 CREATE PROCEDURE measure_box(INOUT result size) LANGUAGE plpgsql AS 'BEGIN result := (3, coalesce(result.height, 0) + 4); END';
 CREATE PROCEDURE increment_count(INOUT n int) LANGUAGE plpgsql AS 'BEGIN n := n + 1; END';
+DO $$ DECLARE s size; r record := (1, 2)::size; BEGIN CALL measure_box(s); CALL measure_box(r); CALL add_result(s); CALL add_result(r.height); END $$;
+DO $$ DECLARE r record := (1, 2)::size; BEGIN CALL add_result(pg_typeof(r)); r.width := 5; CALL add_result(to_json(r)); SELECT 1 AS a INTO r; CALL add_result(pg_typeof(r)); END $$;
+DO $$ DECLARE r record; s record; BEGIN SELECT 0::numeric(4, 1) AS n INTO r; s := r; s.n := 0.26; CALL add_result(s.n); s := s; CALL add_result(s.n); END $$;
+DO $$ <<main>> DECLARE n numeric; BEGIN FOR n IN 1..1 LOOP DECLARE a n%TYPE := 1.4; b main.n%TYPE := 1.4; BEGIN CALL add_result(a); CALL add_result(b); END; END LOOP; END $$;
 DO $$ DECLARE s size := (1, 2); BEGIN SELECT 7, 'x' INTO s; EXCEPTION WHEN invalid_text_representation THEN CALL add_result(s); END $$;
 DO $$ DECLARE a int[] := '{1,2}'; BEGIN a[1::int] := 5; a[(a[1:1])[1]] := 6; CALL add_result(a); END $$;
 SELECT value FROM results ORDER BY id;
@@ -10,17 +14,20 @@ CREATE FUNCTION list_sizes(s size) RETURNS SETOF size LANGUAGE plpgsql AS 'BEGIN
 SELECT list_sizes(NULL)::text;
 
 -- errors
+DO $$ DECLARE n CONSTANT int := 1; BEGIN CALL increment_count(n); END $$;
+DO $$ DECLARE s CONSTANT size := (1, 2); BEGIN CALL measure_box(s); END $$;
 DO $$ DECLARE s size NOT NULL := (1, 2); BEGIN s := NULL; END $$;
 DO $$ DECLARE c CURSOR FOR SELECT 1; BEGIN CLOSE c; END $$;
 DO $$ DECLARE c refcursor; BEGIN CLOSE c; END $$;
 
 -- unsupported
 DO $$ DECLARE a int[] := '{1,2}'; BEGIN a[2:2] := ARRAY[5]; END $$;
+DO $$ DECLARE j jsonb := '{}'; k text := 'n'; BEGIN j[k] := '5'; END $$;
 CREATE FUNCTION echo(anyelement) RETURNS anyelement LANGUAGE plpgsql AS $$ DECLARE result ALIAS FOR $0; BEGIN RETURN result; END $$;
 
 -- The subscripts of TG_ARGV start at 0.
 CREATE TABLE messages (body text);
-CREATE FUNCTION set_body() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN TG_ARGV[0] := upper(TG_ARGV[0]); TG_ARGV[3] := 'last'; NEW.body := concat_ws(' ', TG_ARGV[1:], TG_ARGV[:1], TG_ARGV[2], array_lower(TG_ARGV, 1), array_upper(TG_ARGV, 1), array_length(TG_ARGV, 1), array_position(TG_ARGV, 'weight')); RETURN NEW; END $$;
+CREATE FUNCTION set_body() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE names ALIAS FOR TG_ARGV; BEGIN TG_ARGV[0] := upper(TG_ARGV[0]); TG_ARGV[3] := 'last'; NEW.body := concat_ws(' ', TG_ARGV[1:], TG_ARGV[:1], names[0] || TG_ARGV[2], array_lower(TG_ARGV, 1), array_upper(names, 1), array_length(TG_ARGV, 1), array_position(TG_ARGV, 'weight')); RETURN NEW; END $$;
 CREATE TRIGGER set_body BEFORE INSERT ON messages FOR EACH ROW EXECUTE FUNCTION set_body('audit', 'weight', 'status');
 INSERT INTO messages DEFAULT VALUES RETURNING body;
 CREATE OR REPLACE FUNCTION set_body() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM generate_subscripts(TG_ARGV, 1); RETURN NEW; END $$;
