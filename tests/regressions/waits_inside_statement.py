@@ -34,6 +34,14 @@ BEGIN
         END;
     END LOOP;
 END $$;
+CREATE FUNCTION try_lock_both() RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+    UPDATE accounts SET balance = 5 WHERE id = 2;
+    PERFORM FROM accounts WHERE id = 1 FOR UPDATE NOWAIT;
+    RETURN 'locked';
+EXCEPTION WHEN lock_not_available THEN
+    RETURN 'busy';
+END $$;
 CREATE FUNCTION open_account() RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
     INSERT INTO accounts VALUES (1, 5);
@@ -90,6 +98,12 @@ def release_between_retries(first: Session, second: Session) -> list[object]:
     return [first.execute_sql(UPDATE.format(2)), first.execute_sql("COMMIT"), call.result()]
 
 
+def refuse_in_one_shot(first: Session, second: Session) -> list[object]:
+    first.execute_sql(f"BEGIN; {UPDATE.format(1)}")
+    second.execute_sql("SET default_transaction_isolation = 'repeatable read'")
+    return [second.execute_sql("SELECT try_lock_both()"), first.execute_sql("COMMIT")]
+
+
 def wait_for_undone_insert(first: Session, second: Session) -> list[object]:
     first.execute_sql("BEGIN; DELETE FROM accounts WHERE id = 1")
     second.execute_sql("BEGIN")
@@ -117,6 +131,7 @@ def change_type_after_deferred_key(first: Session, _second: Session) -> list[obj
 CASES = {
     catch_deadlock: ["deadlock", "done", 3],
     release_between_retries: ["done", "done", "locked"],
+    refuse_in_one_shot: ["busy", "done"],
     wait_for_undone_insert: ["done", "inserted"],
     delete_parent_of_moved_child: ["done", "23503"],
     # PostgreSQL refuses the first change, but release 0.4.0 accepts it.

@@ -15,6 +15,7 @@
 #include "sql/plan/privileges.h"
 #include "sql/plan_cache/plan_properties.h"
 #include "txn/conflict_error.h"
+#include "txn/waiting/waiting_statement.h"
 #include "types/wire_format.h"
 
 namespace quorate {
@@ -74,6 +75,10 @@ void RowStream::assign_plan(SessionContext& context, std::shared_ptr<CachedPlan>
   close();
   context_ = &context;
   const Plan& query = execution_.emplace(std::move(plan)).get_plan();
+  has_protected_snapshot_ =
+      context.row_waiter != nullptr && !query.calls_volatile_routine &&
+      !calls_volatile_system_function(query) && context.transaction != nullptr &&
+      WaitingStatement::has_protected_snapshot(context.get_shared_transaction());
   digest_ = std::move(digest);
   if (!digest_) return;
   column_types_.clear();
@@ -327,6 +332,10 @@ Result<bool> RowStream::advance_execution(const ExecutionLease& execution) {
     TRY(start_execution(*std::exchange(pending_parameters_, std::nullopt)));
   }
   const auto leave_plan = enter_plan();
+  if (has_protected_snapshot_ && was_suspended_ && !digest_) [[unlikely]] {
+    return WaitingStatement::resume_protected_query(context_->get_shared_transaction(),
+                                                    [&] { return execution->advance(); });
+  }
   if (!digest_) return execution->advance();
   const Settings::Snapshot settings = context_->settings.get_snapshot();
   const bool has_row = TRY(execution->advance());

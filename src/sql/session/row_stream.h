@@ -146,6 +146,8 @@ class RowStream {
   std::unique_ptr<SettingDependencies> opening_dependencies_;
   bool has_started_ = false;
   bool was_suspended_ = false;
+  // See WaitingStatement::has_protected_snapshot.
+  bool has_protected_snapshot_ = false;
   // The only role that may fetch: one that has opened the query and is no superuser, or the one
   // that has computed the buffered rows. Absent if the rows do not depend on the role.
   std::optional<ObjectId> required_role_id_;

@@ -160,7 +160,9 @@ Result<void> TransactionController::require_row_turns(Result<void> result) const
 Result<void> TransactionController::acquire_one_shot_turns(std::uint8_t& claim_count) {
   RowWaiter* const waiter = context_.row_waiter;
   if (waiter == nullptr || !waiter->has_unconfirmed_turns()) return {};
-  if (claim_count >= kMaxOneShotClaimCount && state_.may_become_interactive &&
+  // Each restart for an advisory lock can follow a claim of the rows before it.
+  if (claim_count >= kMaxOneShotClaimCount + state_.lock_restart_count &&
+      state_.may_become_interactive &&
       context_.settings.get_isolation() == IsolationLevel::kReadCommitted) {
     waiter->end_transaction();
     state_.execution.needs_statement_snapshots = true;

@@ -98,7 +98,10 @@ Result<bool> RowWaiter::try_request_row(std::uint32_t relation_id, TreeId tree,
   const bool is_deferred = statement_ == nullptr && wait_handler_count_ == 0 && !has_refusal_;
   if (requests_.size() <= index || !is_in_statement_ || is_deferred) return true;
   if (!is_refused(requests_.back())) {
-    if (TRY(claim_requested_rows())) return true;
+    Result<bool> is_granted = claim_requested_rows();
+    // A cursor can buffer the error, and its statement then claims the remaining requests.
+    if (!is_granted) withdraw_requests(index);
+    if (TRY(std::move(is_granted))) return true;
     if (granted_count_ < index) return make_restart_error("the refusal of an earlier row");
   }
   has_recent_refusal_ = true;
@@ -425,7 +428,8 @@ void RowWaiter::roll_back_to(std::size_t turn_count) {
       const bool had_new_turn =
           std::ranges::any_of(std::span(requests_).subspan(request_count), is_granted);
       withdraw_requests(request_count);
-      if (had_new_turn) new_claim_count_ = new_claim_count;
+      // A one-shot transaction would claim them again in every execution.
+      if (had_new_turn && statement_ != nullptr) new_claim_count_ = new_claim_count;
     }
     has_failed_wait_ &= lacks_turns();
     has_recent_refusal_ = false;

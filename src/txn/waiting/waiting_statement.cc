@@ -35,13 +35,32 @@ void WaitingStatement::declare_table_lock(Transaction& transaction) {
   }
 }
 
+bool WaitingStatement::has_protected_snapshot(Transaction& transaction) {
+  const auto* const rows = dynamic_cast<RowTransaction*>(&transaction);
+  return rows != nullptr && rows->waiting_.protects_reads;
+}
+
+Result<bool> WaitingStatement::resume_protected_query(Transaction& transaction,
+                                                      absl::FunctionRef<Result<bool>()> read) {
+  auto* const rows = dynamic_cast<RowTransaction*>(&transaction);
+  if (rows == nullptr || rows->waiting_.has_table_lock) return read();
+  RowTransaction::WaitingState& state = rows->waiting_;
+  const bool protected_reads = std::exchange(state.protects_reads, true);
+  const bool had_current_snapshot = std::exchange(state.has_current_snapshot, true);
+  Result<bool> result = read();
+  state.protects_reads = protected_reads;
+  state.has_current_snapshot = had_current_snapshot;
+  return result;
+}
+
 WaitingStatement::WaitingStatement(RowWaiter& waiter, Transaction& transaction, Options options)
     : waiter_(waiter),
       rows_(dynamic_cast<RowTransaction&>(transaction)),
       options_(options),
       first_read_number_(rows_.reads_.get_next_number()),
       has_current_snapshot_(rows_.waiting_.has_current_snapshot),
-      is_protectable_(std::exchange(rows_.waiting_.protects_reads, false)) {
+      is_protectable_(std::exchange(rows_.waiting_.protects_reads, false) ||
+                      (has_current_snapshot_ && rows_.statement_count_ == 1)) {
   waiter.begin_statement(this);
   rows_.waiting_.is_in_statement = true;
   rows_.waiting_.is_in_repeatable_statement = is_repeatable();
@@ -119,13 +138,13 @@ Result<bool> WaitingStatement::needs_current_snapshot() const {
 Result<bool> WaitingStatement::confirm_execution() {
   rows_.reads_.end_read();
   const bool has_new_turns = waiter_.has_unconfirmed_turns();
+  // As in PostgreSQL, the outermost statement itself keeps the snapshot of its start.
+  const bool compares_nested_reads = may_precede_holder();
   ReadScope scope = ReadScope::kNone;
   if (is_repeatable() && !has_current_snapshot_) {
     scope = ReadScope::kAll;
-  } else if (may_precede_holder()) {
-    // As in PostgreSQL, the outermost statement itself keeps the snapshot of its start.
-    if (is_repeatable()) scope = ReadScope::kNested;
-    is_protectable_ = false;
+  } else if (is_repeatable() && compares_nested_reads) {
+    scope = ReadScope::kNested;
   }
   std::optional<std::uint64_t> round;
   if (scope == ReadScope::kAll && (has_new_turns || TRY(needs_current_snapshot()))) {
@@ -145,8 +164,11 @@ Result<bool> WaitingStatement::confirm_execution() {
     if (is_repeatable()) return false;
     return make_conflict_error("a concurrent update");
   }
-  if ((is_repeatable() || (is_protectable_ && rows_.moves_for_each_statement())) &&
-      waiter_.has_all_turns() && !rows_.waiting_.has_table_lock) {
+  is_protectable_ &= !is_repeatable() && rows_.moves_for_each_statement();
+  if (is_protectable_ && compares_nested_reads)
+    is_protectable_ = !TRY(has_changed_read(ReadScope::kNested));
+  if ((is_repeatable() || is_protectable_) && waiter_.has_all_turns() &&
+      !rows_.waiting_.has_table_lock) {
     TRY(protect_reads());
   }
   if (is_repeatable()) {

@@ -29,6 +29,13 @@ class WaitingStatement {
   // Other waiting transactions pass a table lock, so no later read of its holder is protected (Q4).
   static void declare_table_lock(Transaction& transaction);
 
+  // Returns whether the current query, which is no WaitingStatement, protects its reads (Q4).
+  [[nodiscard]] static bool has_protected_snapshot(Transaction& transaction);
+  // Calls read, which continues such a query after other statements, at the same snapshot. It must
+  // not begin a statement.
+  static Result<bool> resume_protected_query(Transaction& transaction,
+                                             absl::FunctionRef<Result<bool>()> read);
+
   // Call before the first execution.
   WaitingStatement(RowWaiter& waiter, Transaction& transaction, Options options);
   WaitingStatement(const WaitingStatement&) = delete;
