@@ -28,7 +28,8 @@ Result<void> deliver_messages(std::string_view payload, NodeId sender, MessageRe
 
 // Shared by the fibers that read and write it.
 struct PeerLink::Connection {
-  explicit Connection(FramedStream connected_stream) : stream(std::move(connected_stream)) {}
+  Connection(FramedStream connected_stream, MessageReceiver& message_receiver)
+      : stream(std::move(connected_stream)), receiver(message_receiver) {}
 
   void close(Error cause) {
     if (!close_cause) close_cause = std::move(cause);
@@ -37,6 +38,7 @@ struct PeerLink::Connection {
   }
 
   FramedStream stream;
+  MessageReceiver& receiver;
   Waiter writer;
   std::optional<Error> close_cause;
   std::uint64_t byte_count_at_last_tick = 0;
@@ -66,7 +68,7 @@ Error PeerLink::serve(FramedStream stream, FiberGroup& fibers, MessageReceiver& 
     PROBE("network.connection_replaced");
     disconnect("the peer reconnected");
   }
-  const auto connection = std::make_shared<Connection>(std::move(stream));
+  const auto connection = std::make_shared<Connection>(std::move(stream), receiver);
   connection_ = connection.get();
   const absl::Cleanup detach = [&] {
     if (connection_ == connection.get()) connection_ = nullptr;
@@ -78,6 +80,7 @@ Error PeerLink::serve(FramedStream stream, FiberGroup& fibers, MessageReceiver& 
 
 void PeerLink::disconnect(std::string_view cause) {
   if (connection_ == nullptr) return;
+  if (!connection_->close_cause) connection_->receiver.handle_local_close(peer_);
   connection_->close(make_error(ErrorCode::kConnectionFailure, "{}", cause).value());
 }
 

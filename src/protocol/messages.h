@@ -208,6 +208,8 @@ struct SnapshotHold {
   std::uint64_t age_ticks = 0;
   // Includes every snapshot of slot. Set by storage nodes once the writer can take no more.
   std::optional<Snapshot> upper_bound;
+  // Set by storage nodes if the hold is not that of the slot's current process.
+  ProcessId replaced_process = ProcessId::kNone;
 };
 
 // Stands in for the entries of an oversized reply. See TransferPacer.

@@ -37,6 +37,7 @@ class FaultyNetwork final : public Network, private MessageReceiver {
 
   void handle_message(NodeId sender, std::string_view message) override;
   void handle_disconnect(NodeId peer) override;
+  void handle_local_close(NodeId peer) override { receiver_->handle_local_close(peer); }
   void handle_long_transfer(NodeId peer) override;
 
   void schedule_batch(NodeId destination, Link& link);

@@ -21,6 +21,10 @@ class MessageReceiver {
   // An established connection to peer was closed or reset. A hint for failure detection only.
   virtual void handle_disconnect(NodeId peer) = 0;
 
+  // The local node has closed the connection, so the process at its other end may still be running.
+  // Precedes the messages of any later connection.
+  virtual void handle_local_close(NodeId /*peer*/) {}
+
   // A frame from peer has been arriving for a while, and delays the messages behind it. Repeated a
   // few times per second. A hint for failure detection only.
   virtual void handle_long_transfer(NodeId /*peer*/) {}

@@ -63,6 +63,7 @@ class SegmentReplica final : private LogConsumer {
 
   void tick();
   void handle_disconnect(NodeId peer) { ranking_.record_disconnect(peer); }
+  void handle_local_close(NodeId peer) { retention_.handle_local_close(peer); }
   void handle_membership_change();
 
   void handle(NodeId sender, const VoteRequest& request);

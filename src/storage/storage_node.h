@@ -119,6 +119,9 @@ class StorageNode final : private MessageReceiver, private HistoryGuard::Storage
  private:
   void handle_message(NodeId sender, std::string_view encoded) override;
   void handle_disconnect(NodeId peer) override;
+  void handle_local_close(NodeId peer) override {
+    if (segments_) segments_->handle_local_close(peer);
+  }
   void handle_long_transfer(NodeId peer) override { logs_.handle_long_transfer(peer); }
   [[nodiscard]] std::optional<LogPositions> get_stored_positions() const override;
   [[nodiscard]] const PageBound& get_page_bound() const override {

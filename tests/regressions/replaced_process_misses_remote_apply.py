@@ -13,15 +13,13 @@ Depends on timing.
 import argparse
 import concurrent.futures
 import os
-import re
 import signal
-import subprocess
 import time
 
 import psycopg
-from harness import BugFound, Cluster, run_reproduction, start_cluster, wait_until
+from harness import BugFound, run_reproduction, start_cluster, wait_until
+from support.replacement import start_replacement
 
-PORT_OFFSET = 100
 ROUND_COUNT = 5
 
 
@@ -37,25 +35,6 @@ def wait_for_connection(dsn: str) -> psycopg.Connection:
     if not wait_until(lambda: connections.append(try_connect(dsn)) or connections[-1], 20):
         raise RuntimeError("the writer accepts no connection after 20 s")
     return connections[-1]
-
-
-def start_replacement(
-    options: argparse.Namespace, cluster: Cluster
-) -> tuple[subprocess.Popen, str]:
-    """Starts writer-1 on other ports, as on another machine. Returns the process and its DSN."""
-    text = (cluster.data_directory / "cluster.toml").read_text()
-    entry = next(entry for entry in text.split("[[") if '"writer-1"' in entry)
-    moved_entry = re.sub(r':(\d+)"', lambda match: f':{int(match[1]) + PORT_OFFSET}"', entry)
-    path = options.scratch_directory / "replacement.toml"
-    path.touch(mode=0o600)
-    path.write_text(text.replace(entry, moved_entry))
-    process = subprocess.Popen(
-        [options.quorate, "writer", "--cluster-file", path, "--name", "writer-1"],
-        stdout=subprocess.DEVNULL,
-        stderr=subprocess.DEVNULL,
-    )
-    sql_port = options.base_port + 1
-    return process, cluster.dsns[0].replace(str(sql_port), str(sql_port + PORT_OFFSET))
 
 
 def read_version(connection: psycopg.Connection) -> int | str:

@@ -11,45 +11,16 @@ import argparse
 import collections
 import concurrent.futures
 import os
-import re
 import signal
-import subprocess
 import time
 
 import psycopg
 from harness import BugFound, Cluster, run_reproduction, start_cluster, wait_until
+from support.replacement import can_connect, start_replacement
 
-PORT_OFFSET = 100
 MEASUREMENT_SECONDS = 10
 # A working writer commits about 400.
 MIN_COMMIT_COUNT = 100
-
-
-def can_connect(dsn: str) -> bool:
-    try:
-        psycopg.connect(dsn, connect_timeout=2).close()
-    except psycopg.OperationalError:
-        return False
-    return True
-
-
-def start_replacement(
-    options: argparse.Namespace, cluster: Cluster
-) -> tuple[subprocess.Popen, str]:
-    """Returns the process and its DSN."""
-    text = (cluster.data_directory / "cluster.toml").read_text()
-    entry = next(entry for entry in text.split("[[") if '"writer-1"' in entry)
-    moved_entry = re.sub(r':(\d+)"', lambda match: f':{int(match[1]) + PORT_OFFSET}"', entry)
-    path = options.scratch_directory / "replacement.toml"
-    path.touch(mode=0o600)
-    path.write_text(text.replace(entry, moved_entry))
-    process = subprocess.Popen(
-        [options.quorate, "writer", "--cluster-file", path, "--name", "writer-1"],
-        stdout=subprocess.DEVNULL,
-        stderr=subprocess.DEVNULL,
-    )
-    sql_port = options.base_port + 1
-    return process, cluster.dsns[0].replace(str(sql_port), str(sql_port + PORT_OFFSET))
 
 
 def insert_rows(dsn: str) -> collections.Counter[str]:

@@ -20,13 +20,15 @@ namespace quorate {
 
 // A batch is erased no earlier than this after its commit.
 inline constexpr std::chrono::seconds kNotificationRetention{30};
+// A one-shot transaction of this age gets a separate lane.
+inline constexpr std::chrono::milliseconds kSlowSenderAge{500};
 
 struct NotificationLane {
   // Random.
   std::uint64_t id = 0;
   std::uint64_t batch_number = 0;
-  // An interactive transaction on private leaves conflicts by leaf. Its lane is therefore used only
-  // once, and is in a second tree, which short transactions do not write.
+  // A slow transaction on private leaves conflicts by leaf. Its lane is therefore used only once,
+  // and is in a second tree, which short transactions do not write.
   bool is_separate = false;
 };
 

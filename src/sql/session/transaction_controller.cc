@@ -735,9 +735,12 @@ Result<void> TransactionController::write_notifications() {
   const std::span<const Notification> notifications = state_.execution.notifications->get_all();
   if (notifications.empty()) return {};
   NotificationLog& log = context_.shared.writer.notifications;
-  if (!state_.notification_lane)
-    state_.notification_lane =
-        log.lease_lane(is_interactive() && !context_.transaction->get_write_count());
+  if (!state_.notification_lane) {
+    const Duration age(context_.read_clock() - context_.evaluation.transaction_timestamp);
+    const bool has_old_leaves =
+        is_interactive() ? !context_.transaction->get_write_count() : age >= kSlowSenderAge;
+    state_.notification_lane = log.lease_lane(/*is_separate=*/has_old_leaves);
+  }
   context_.runner->exclude_from_reservation(
       get_notification_tree(context_.writer_slot, /*is_separate=*/false));
   return log.write_batch(*context_.transaction, *state_.notification_lane, context_.process_id,

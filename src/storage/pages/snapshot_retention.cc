@@ -22,17 +22,41 @@ bool is_better_informed(const SnapshotHold& repeated, const SnapshotHold& known)
 }  // namespace
 
 void SnapshotRetention::handle(const Heartbeat& heartbeat) {
-  auto& [hold, unavailable_time] = writers_[heartbeat.slot];
+  WriterState& writer = writers_[{heartbeat.slot, ProcessId::kNone}];
+  if (writer.process != heartbeat.owner) {
+    if (heartbeat.owner != ProcessId::kNone) writers_.erase({heartbeat.slot, heartbeat.owner});
+    if (writer.may_be_running && writer.process != ProcessId::kNone) {
+      WriterState& replaced = writers_[{heartbeat.slot, writer.process}] = writer;
+      replaced.hold.replaced_process = writer.process;
+    }
+    writer.hold.later_snapshots.clear();
+    writer.process = heartbeat.owner;
+  }
+  writer.may_be_running = false;
+  SnapshotHold& hold = writer.hold;
   if (hold.later_snapshots.empty() || !hold.snapshot.includes(heartbeat.oldest_snapshot)) {
     hold = {.slot = heartbeat.slot, .snapshot = heartbeat.oldest_snapshot};
   }
   hold.age_ticks = 0;
   hold.upper_bound.reset();
-  unavailable_time.reset();
+  writer.unavailable_time.reset();
+}
+
+void SnapshotRetention::handle_local_close(NodeId peer) {
+  const Member* const member = context_.get_placement().get_membership().find_member(peer);
+  if (member == nullptr || !member->info.slot) return;
+  writers_[{*member->info.slot, ProcessId::kNone}].may_be_running = true;
 }
 
 void SnapshotRetention::handle(const SnapshotHold& hold) {
-  WriterState& known = writers_.try_emplace(hold.slot, WriterState{.hold = hold}).first->second;
+  // The sender may have missed the return of a replaced process.
+  if (hold.replaced_process != ProcessId::kNone &&
+      hold.replaced_process == writers_[{hold.slot, ProcessId::kNone}].process) {
+    return;
+  }
+  WriterState& known =
+      writers_.try_emplace({hold.slot, hold.replaced_process}, WriterState{.hold = hold})
+          .first->second;
   if (hold.age_ticks == 0 && !hold.snapshot.includes(known.hold.snapshot)) {
     // It can be from a replaced process, whose list omits the snapshots of its successor.
     known.hold.snapshot.intersect(hold.snapshot);
@@ -42,12 +66,13 @@ void SnapshotRetention::handle(const SnapshotHold& hold) {
     known.hold.snapshot = hold.snapshot;
     known.hold.later_snapshots = hold.later_snapshots;
   } else if (is_better_informed(hold, known.hold)) {
-    known = {.hold = hold};
+    known.hold = hold;
+    known.unavailable_time.reset();
   }
 }
 
 void SnapshotRetention::record_targets(const SyncTargets& targets) {
-  for (auto& [slot, writer] : writers_) {
+  for (auto& [id, writer] : writers_) {
     if (writer.hold.upper_bound || !writer.unavailable_time ||
         targets.start_time < *writer.unavailable_time) {
       continue;
@@ -61,13 +86,16 @@ void SnapshotRetention::tick() {
   for (const Member& member : context_.get_placement().get_membership().members) {
     if (const std::optional<Slot> slot = member.info.slot) {
       member_slots.set(*slot);
-      writers_[*slot].hold.slot = *slot;
+      writers_[{*slot, ProcessId::kNone}].hold.slot = *slot;
     }
   }
   std::erase_if(writers_, [&](const auto& entry) {
-    return entry.second.unavailable_time && !member_slots.test(entry.first);
+    const auto& [slot, replaced_process] = entry.first;
+    const WriterState& writer = entry.second;
+    return (writer.unavailable_time && !member_slots.test(slot)) ||
+           (replaced_process != ProcessId::kNone && writer.hold.age_ticks > silence_ticks_);
   });
-  for (auto& [slot, writer] : writers_) {
+  for (auto& [id, writer] : writers_) {
     if (++writer.hold.age_ticks > kUnavailableWriterTicks && !writer.unavailable_time) {
       writer.unavailable_time = context_.get_time();
     }
@@ -81,9 +109,9 @@ void SnapshotRetention::tick() {
 std::optional<RetainedSnapshots> SnapshotRetention::find_retained_snapshots() const {
   std::optional<RetainedSnapshots> retained;
   std::optional<Snapshot> recent;
-  for (const auto& [slot, writer] : writers_) {
+  for (const auto& [id, writer] : writers_) {
     const SnapshotHold& hold = writer.hold;
-    const bool has_never_opened = hold.upper_bound && (*hold.upper_bound)[slot] == 0;
+    const bool has_never_opened = hold.upper_bound && (*hold.upper_bound)[id.first] == 0;
     if (hold.age_ticks > silence_ticks_ || has_never_opened) continue;
     if (!retained) retained = {.horizon = hold.snapshot};
     retained->horizon.intersect(hold.snapshot);

@@ -20,6 +20,8 @@ class SnapshotRetention {
 
   void handle(const Heartbeat& heartbeat);
   void handle(const SnapshotHold& hold);
+  // The hold of the process that was connected as peer then outlasts its replacement.
+  void handle_local_close(NodeId peer);
   // Sets the upper bounds of the writers that were silent when the round of targets started.
   void record_targets(const SyncTargets& targets);
   void tick();
@@ -35,7 +37,13 @@ class SnapshotRetention {
     SnapshotHold hold;
     // From this time on, the writer takes no snapshot without sending a heartbeat (S4).
     std::optional<MonotonicTime> unavailable_time;
+    // The sender of the last heartbeat.
+    ProcessId process = ProcessId::kNone;
+    // This node has closed the connection since then.
+    bool may_be_running = false;
   };
+  // A slot and SnapshotHold::replaced_process.
+  using HoldId = std::pair<Slot, ProcessId>;
 
   // Returns nothing if every hold has expired.
   [[nodiscard]] std::optional<RetainedSnapshots> find_retained_snapshots() const;
@@ -46,7 +54,7 @@ class SnapshotRetention {
   std::optional<RetainedSnapshots> delayed_snapshots_;
   MonotonicTime due_time_;
   // An expired hold stays, because it tells a peer that restarts that nothing is to be retained.
-  std::map<Slot, WriterState> writers_;
+  std::map<HoldId, WriterState> writers_;
 };
 
 }  // namespace quorate
