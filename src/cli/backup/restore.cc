@@ -135,6 +135,27 @@ bool is_rejection(const Error& error) {
   return !sqlstate.starts_with("08") && !sqlstate.starts_with("57");
 }
 
+// A CHECK constraint can depend on search_path and TimeZone, and the backup does not say with which
+// values it held. Tries the defaults, then those of the database, then those of the superuser.
+Result<void> execute_validation(client::Connection& connection, const BackupStep& step) {
+  constexpr std::array kStoredSettings = {
+      "SELECT set_config(name, substr(item, length(name) + 2), false) FROM (SELECT item, "
+      "split_part(item, '=', 1) AS name FROM pg_catalog.pg_db_role_setting, unnest(setconfig) item "
+      "WHERE setrole = 0 ORDER BY setdatabase) items WHERE lower(name) IN ('search_path', "
+      "'timezone')",
+      "RESET search_path; RESET TimeZone"};
+  Result<void> result = execute_step(connection, step);
+  for (const char* const settings_sql : kStoredSettings) {
+    if (result || !is_rejection(result.error())) break;
+    TRY(client::execute_with_retries(connection, settings_sql));
+    Result<void> repetition = execute_step(connection, step);
+    if (!repetition && !is_rejection(repetition.error())) return repetition;
+    if (repetition) result = {};
+    TRY(apply_maintenance_settings(connection));
+  }
+  return result;
+}
+
 // Omits the password verifier of CREATE ROLE.
 std::string describe_step(const BackupStep& step) {
   constexpr std::size_t kMaxBytes = 200;
@@ -147,13 +168,13 @@ class RestoreJob {
   RestoreJob(const BackupReader& reader, ProgressPrinter& progress)
       : reader_(reader), progress_(progress) {}
 
-  // Replaces the sessions by new ones, each of which starts with settings_sql.
-  Result<void> connect(const std::vector<std::string>& dsns, const std::string& settings_sql) {
+  // Replaces any earlier sessions.
+  Result<void> connect(const std::vector<std::string>& dsns) {
     connections_.clear();
     for (const std::string& dsn : dsns) {
       connections_.push_back(
           TRY(client::retry_refused_connection([&] { return open_maintenance_session(dsn); })));
-      TRY(client::execute_with_retries(connections_.back(), settings_sql));
+      TRY(client::execute_with_retries(connections_.back(), "SET quorate.restore_mode = on"));
     }
     return {};
   }
@@ -220,7 +241,9 @@ class RestoreJob {
       // The file may have been overwritten since it was checked.
       const std::optional<BackupStep> step = TRY(reader_.read_step(position));
       if (!step) return make_error(ErrorCode::kDataCorrupted, "the backup file has changed");
-      TRY(record_outcome(stage, *step, execute_step(connection, *step)));
+      TRY(record_outcome(stage, *step,
+                         is_validation_stage(stage.name) ? execute_validation(connection, *step)
+                                                         : execute_step(connection, *step)));
     }
     return {};
   }
@@ -259,15 +282,14 @@ class RestoreJob {
 Result<void> restore_backup(const BackupReader& reader, const RestorePlan& plan,
                             const std::vector<std::string>& dsns, ProgressPrinter& progress) {
   RestoreJob job(reader, progress);
-  TRY(job.connect(dsns, "SET quorate.restore_mode = on"));
+  TRY(job.connect(dsns));
   TRY(job.check_empty_target());
   TRY(job.check_role_names(plan));
   TRY(job.set_missing_locale(plan));
   for (const RestoreStage& stage : plan.stages) {
     TRY(job.run_stage(stage));
-    // The later stages have only qualified names, and a validation must evaluate its constraint as
-    // an application's session does.
-    if (stage.name == "settings") TRY(job.connect(dsns, "RESET search_path; RESET TimeZone"));
+    // A validation can need the stored settings, which only a new session has.
+    if (stage.name == "settings") TRY(job.connect(dsns));
   }
   if (job.get_rejection_count() > 0) {
     return make_error(ErrorCode::kObjectNotInPrerequisiteState,

@@ -52,7 +52,7 @@ Result<RestorePlan> plan_restore(const BackupReader& reader, std::size_t connect
   // The function of a CHECK constraint can depend on the stored settings, such as search_path.
   const auto settings = std::ranges::find(stages, "settings", &StageSteps::name);
   const auto validation = std::find_if(stages.begin(), settings, [](const StageSteps& stage) {
-    return stage.name == "validation" || stage.name == "partitions";
+    return is_validation_stage(stage.name);
   });
   if (settings != stages.end()) std::rotate(validation, settings, settings + 1);
   for (StageSteps& stage : stages) {

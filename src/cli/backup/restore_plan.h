@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "cli/backup/backup_file.h"
@@ -18,6 +19,10 @@ struct RestoreStage {
   std::size_t step_count = 0;
   std::vector<RestoreTask> tasks;
 };
+
+[[nodiscard]] inline bool is_validation_stage(std::string_view name) {
+  return name == "validation" || name == "partitions";
+}
 
 struct RestorePlan {
   std::vector<RestoreStage> stages;
