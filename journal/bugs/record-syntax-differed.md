@@ -19,7 +19,7 @@ All of them follow PostgreSQL. A column definition list for a built-in function 
 
 ## Cost
 
-`(jsonb_each(j)).key` in a select list builds the record first. A stored view that casts the row of a function to another composite type, which PostgreSQL rejects, now fails too.
+`(jsonb_each(j)).key` in a select list builds the record first.
 
 ## Test
 

@@ -13,6 +13,12 @@ CREATE TABLE plans (id integer, delays days[]);
 INSERT INTO plans VALUES (1, '{1}');
 CREATE FUNCTION list_quotes() RETURNS TABLE (id integer, price price, note text)
   LANGUAGE sql AS $$ SELECT 1, '(5,EUR)'::public.price, 'express' $$;
+CREATE FUNCTION list_plans() RETURNS SETOF plans LANGUAGE sql AS 'TABLE public.plans';
+CREATE FUNCTION get_id(plan plans) RETURNS integer LANGUAGE sql AS 'SELECT plan.id';
+CREATE VIEW items WITH (syntax_version = 1) AS SELECT count(item) FROM (
+  SELECT p FROM list_plans() AS p UNION ALL SELECT q FROM unnest(ARRAY['(5,)'::price]) AS q
+) AS s (item);
+CREATE VIEW plan_ids WITH (syntax_version = 1) AS SELECT get_id(p) FROM list_plans() AS p;
 """
 # The query, and its value under versions 1 and 2.
 CASES = [
@@ -29,6 +35,12 @@ CLEAR = "DROP SCHEMA public CASCADE; CREATE SCHEMA public"
 
 
 def check_views(connection, stage: str) -> None:
+    # Only version 1 accepts items. plan_ids needs no option in a dump.
+    actual = connection.execute(
+        "SELECT count, get_id, reloptions FROM items, plan_ids, pg_class WHERE relname = 'plan_ids'"
+    ).fetchall()
+    if actual != [(2, 1, None)]:
+        raise BugFound(f"{stage}: expected [(2, 1, None)], actual {actual}")
     for index, (query, *values) in enumerate(CASES):
         for version, expected in enumerate(values, start=1):
             (actual,) = connection.execute(f'TABLE "{index} AS {version}"').fetchone()

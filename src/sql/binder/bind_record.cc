@@ -96,8 +96,8 @@ std::pair<TypeId, std::span<const ColumnSchema>> get_row_type(const StatementSta
   const std::span<const ColumnSchema> fields = get_object_columns(*object);
   const bool has_aliases = !std::ranges::equal(table.columns, fields.first(table.columns.size()),
                                                {}, &ScopeColumn::name, &ColumnSchema::name);
-  if (has_aliases && state.uses_first_syntax_version()) return {TypeId::kRecord, {}};
-  return {table.result_type, fields};
+  if (!state.uses_first_syntax_version(has_aliases)) return {table.result_type, fields};
+  return {TypeId::kRecord, has_aliases ? std::span<const ColumnSchema>() : fields};
 }
 
 Result<Expression> make_field_selection(StatementState& state, Expression record, std::size_t index,
@@ -166,10 +166,14 @@ Result<Expression> convert_fields(StatementState& state, Expression constructor,
                       "cannot cast a record of {} fields to a type with {}", values.size(),
                       fields.size());
   }
+  // Fields with the names of their targets cannot come to fill other columns.
+  const bool has_target_names =
+      std::ranges::equal(constructor.operands[0].get_if<plan::Constant>()->value.get_array(),
+                         fields, {}, &Value::get_string, &RecordField::name);
   std::vector<OutputColumn> columns;
   columns.reserve(fields.size());
   for (auto& [name, type] : fields) {
-    trace_field(state, target, columns.size());
+    if (!has_target_names) trace_field(state, target, columns.size());
     columns.push_back(
         {std::move(name),
          TRY(coerce_expression(state, std::move(values[columns.size()]), type, cast_context))});
@@ -227,7 +231,7 @@ Result<Expression> bind_whole_row(const Clause& clause, const ScopeTable& table)
     for (const ScopeColumn& column : *columns) {
       const std::string& name = row_fields.empty() ? column.name : row_fields[fields.size()].name;
       // As in PostgreSQL, the row of a function follows the changes of its type.
-      if (state.trace != nullptr && (row_type == TypeId::kRecord || table.relation_id != 0)) {
+      if (state.trace != nullptr && (row_fields.empty() || table.result_type == TypeId::kRecord)) {
         state.record_column_use(column.slot);
         state.trace->json_keys.push_back(name);
       }
@@ -246,6 +250,9 @@ std::string_view resolve_field_alias(const StatementState& state, const ScopeTab
   const std::span<const ColumnSchema> fields = get_row_type(state, table).second;
   const std::size_t index =
       std::ranges::find(table.columns, name, &ScopeColumn::name) - table.columns.begin();
+  // The row of a function does not count as a use of its columns.
+  if (table.result_type != TypeId::kRecord && index < table.columns.size())
+    state.record_column_use(table.columns[index].slot);
   if (fields.empty() || index == table.columns.size() || fields[index].name == name ||
       state.uses_first_syntax_version()) {
     return name;

@@ -64,6 +64,8 @@ struct BindingTrace {
   std::vector<Field> used_fields;
   // The text outside views would have another meaning under another ViewSchema::syntax_version.
   bool depends_on_syntax_version = false;
+  // If so: more than the type of a row would differ.
+  bool has_version_dependent_value = false;
   // The column that each name, wildcard and positional alias stands for, in binding order.
   std::vector<plan::Slot> used_slots;
   // By position, the qualified names of the columns that each name and wildcard outside such views

@@ -80,8 +80,11 @@ Result<void> StatementState::count_expanded_nodes(std::size_t node_count) {
                     kMaxCopiedNodeCount);
 }
 
-bool StatementState::uses_first_syntax_version() const {
-  if (trace != nullptr && current_view == nullptr) trace->depends_on_syntax_version = true;
+bool StatementState::uses_first_syntax_version(bool affects_value) const {
+  if (trace != nullptr && current_view == nullptr) {
+    trace->depends_on_syntax_version = true;
+    trace->has_version_dependent_value |= affects_value;
+  }
   return get_view() != nullptr && get_view()->syntax_version == 1;
 }
 

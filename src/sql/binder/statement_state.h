@@ -81,7 +81,7 @@ class StatementState {
     return current_view != nullptr ? current_view : new_view;
   }
   // Call only for a form whose meaning depends on the result, because the trace records the call.
-  [[nodiscard]] bool uses_first_syntax_version() const;
+  [[nodiscard]] bool uses_first_syntax_version(bool affects_value = true) const;
 
   void record_column_use(Slot slot) const {
     if (trace != nullptr) trace->used_slots.push_back(slot);

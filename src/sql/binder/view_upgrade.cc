@@ -227,6 +227,18 @@ std::string upgrade_restored_view_sql(StatementContext& context, const ViewSchem
   return view.sql;
 }
 
+bool needs_old_syntax_version(StatementContext& context, const ViewSchema& view) {
+  if (view.syntax_version == kCurrentSyntaxVersion || !depends_on_syntax_version(context, view))
+    return false;
+  const StoredSqlScope scope(context);
+  ViewSchema current_view = view;
+  current_view.syntax_version = kCurrentSyntaxVersion;
+  BindingTrace trace;
+  const Result<std::vector<ResultColumn>> columns =
+      bind_columns(context, upgrade_view_sql(context, view), current_view, trace);
+  return !columns || trace.has_version_dependent_value || !has_stored_types(*columns, view);
+}
+
 bool may_read_system_table(const ViewSchema& view) {
   const std::string sql = absl::AsciiStrToLower(view.sql);
   return absl::StrContains(sql, "pg_") || absl::StrContains(sql, "information_schema");

@@ -19,6 +19,10 @@ namespace quorate {
                                                     const ViewSchema& view,
                                                     std::size_t column_count);
 
+// Returns whether it would fail or have other values under the current version. A dump names the
+// version only then, because PostgreSQL rejects that option.
+[[nodiscard]] bool needs_old_syntax_version(StatementContext& context, const ViewSchema& view);
+
 [[nodiscard]] bool may_read_system_table(const ViewSchema& view);
 
 }  // namespace quorate

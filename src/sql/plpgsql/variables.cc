@@ -39,10 +39,8 @@ Result<Value> make_row_value(TypeId type, std::span<const ResultColumn> columns,
 }
 
 Variables::~Variables() {
-  for (const Variable& variable : variables_) {
-    for (const Value& value : variable.values) {
-      memory_->release_value(value);
-    }
+  for (Variable& variable : variables_) {
+    release_values(variable);
   }
 }
 
@@ -122,21 +120,33 @@ void Variables::update_fields(Variable& variable) {
   if (object == old_object || object == nullptr || old_object == nullptr) return;
   const std::span<const ColumnSchema> old_columns = get_object_columns(*old_object);
   if (old_columns.size() != variable.values.size()) return;
-  auto columns = std::make_shared<std::vector<ResultColumn>>();
-  std::vector<Value> values;
-  for (const ColumnSchema& column : get_object_columns(*object)) {
-    const std::size_t index =
-        std::ranges::find(old_columns, column.id, &ColumnSchema::id) - old_columns.begin();
-    values.push_back(index < old_columns.size() ? std::exchange(variable.values[index], Value())
-                                                : Value());
-    columns->push_back(
-        {column.name, values.back().is_null() ? column.type : (*variable.columns)[index].type});
+  auto& fields = variable.dropped_fields;
+  for (std::size_t index = 0; index < old_columns.size(); ++index) {
+    if (variable.values[index].is_null()) continue;
+    fields.emplace_back(old_columns[index].id, TypedValue{std::move(variable.values[index]),
+                                                          (*variable.columns)[index].type});
   }
-  for (const Value& dropped_value : variable.values) {
-    memory_->release_value(dropped_value);
+  auto columns = std::make_shared<std::vector<ResultColumn>>();
+  variable.values.clear();
+  for (const ColumnSchema& column : get_object_columns(*object)) {
+    const auto field =
+        std::ranges::find(fields, column.id, [](const auto& entry) { return entry.first; });
+    const bool has_value = field != fields.end();
+    columns->push_back({column.name, has_value ? field->second.type : column.type});
+    variable.values.push_back(has_value ? std::move(field->second.value) : Value());
+    if (has_value) fields.erase(field);
   }
   variable.columns = std::move(columns);
-  variable.values = std::move(values);
+}
+
+void Variables::release_values(Variable& variable) {
+  for (const Value& value : variable.values) {
+    memory_->release_value(value);
+  }
+  for (const auto& [id, field] : variable.dropped_fields) {
+    memory_->release_value(field.value);
+  }
+  variable.dropped_fields.clear();
 }
 
 Result<void> Variables::check_nullable(VariableIndex index) const {
@@ -186,9 +196,7 @@ Result<void> Variables::assign_record(VariableIndex index, const TypedValue& sou
 
 Result<void> Variables::reset_variable(VariableIndex index, Variable::Kind kind, Columns columns) {
   Variable& variable = variables_[index];
-  for (const Value& value : variable.values) {
-    memory_->release_value(value);
-  }
+  release_values(variable);
   const std::size_t old_capacity = variable.values.capacity();
   variable.kind = kind;
   variable.is_null_row = kind == Variable::Kind::kRow;

@@ -42,6 +42,8 @@ struct Variable {
   TypeId row_type = TypeId::kRecord;
   // With such a type, the catalog whose definition of it columns follows.
   std::shared_ptr<const Catalog> catalog;
+  // By ColumnSchema::id, the values of dropped columns, which an exception handler can restore.
+  std::vector<std::pair<std::uint16_t, TypedValue>> dropped_fields;
   // A kRow is NULL as a whole.
   bool is_null_row = false;
 
@@ -122,6 +124,7 @@ class Variables {
 
  private:
   void update_fields(Variable& variable);
+  void release_values(Variable& variable);
   void set_row_type(VariableIndex index, TypeId type);
   [[nodiscard]] Result<void> check_nullable(VariableIndex index) const;
   Result<void> assign_record(VariableIndex index, const TypedValue& source);

@@ -56,10 +56,7 @@ std::size_t count_attributes(const RelationEntry& relation) {
 Result<Value> list_view_options(StatementContext& context, std::span<const Value> arguments) {
   const auto* view =
       context.catalog->find_object<ViewSchema>(static_cast<ObjectId>(arguments[0].get_integer()));
-  if (view == nullptr || view->syntax_version == kCurrentSyntaxVersion ||
-      !depends_on_syntax_version(context, *view)) {
-    return Value();
-  }
+  if (view == nullptr || !needs_old_syntax_version(context, *view)) return Value();
   return Value::from_array(
       {Value::from_string(fmt::format("syntax_version={}", view->syntax_version))});
 }

@@ -65,6 +65,15 @@ ALTER TABLE offers ALTER cost SET DEFAULT get_price(ROW(1, 2, 'x'));
 -- unsupported
 ALTER TABLE parcels ADD depot text;
 
+-- A field of the whole row.
+CREATE TABLE crates (width int, height int);
+CREATE FUNCTION list_crates() RETURNS SETOF crates LANGUAGE sql AS 'TABLE public.crates';
+CREATE VIEW widths AS SELECT (c).width FROM list_crates() AS c;
+ALTER TABLE crates DROP height;
+
+-- errors
+ALTER TABLE crates DROP width;
+
 -- The row type of a view.
 CREATE VIEW depots AS SELECT 1 AS id;
 CREATE FUNCTION list_depots() RETURNS SETOF depots LANGUAGE sql AS 'TABLE public.depots';
