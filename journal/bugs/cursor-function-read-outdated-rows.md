@@ -17,6 +17,7 @@ lock.
 ## Fix
 
 They get it exactly until the first write or locking statement. Afterwards they are [validated](embedded-query-was-not-validated.md).
+A tester's `read_only_cursor_function_misses_commit.py` showed that a read-only block and a stable caller were left out. The condition on fetches is deleted.
 
 ## Cost
 

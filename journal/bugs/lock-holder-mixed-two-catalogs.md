@@ -15,6 +15,8 @@ After a lock, only the function's table query gets a newer snapshot and catalog.
 ## Fix
 
 Such a query gets `40001` if the catalogs differ and it returns a record or a user type.
+That failed a cursor after any unrelated change, as a tester's `cursor_function_fails_after_unrelated_schema_change.py` showed. For a user type, a type must now
+have changed.
 
 ## Cost
 

@@ -15,10 +15,13 @@ Only a loser of under 1 s left its pages for a retry on another connection, and 
 ## Fix
 
 Every loser with few pages leaves them, for 1 s plus 16 times its duration.
+A first version did so at the first loss. A tester's `abandoned_long_loser_blocks_row_later.py` then stalled a row for 6 s behind an unrelated idle block, so a
+long loser now needs a second loss.
 
 ## Cost
 
 A short transaction with the same opening statement can take over the reservation, and wait for it.
+After two long losers have given up, an idle one can still stall their pages for twice their duration.
 
 ## Test
 

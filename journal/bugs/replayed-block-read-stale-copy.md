@@ -15,6 +15,7 @@ A positive row count is exempt from confirmation, because an error would prevent
 ## Fix
 
 They are compared too. If one is outdated, the row count is still sent, but any other result that reads a written tree gets `40001`.
+A tester's `replayed_block_reads_stale_temporary_copy.py` read the copy from a temporary table and from a setting, so every other result now gets the error.
 
 ## Cost
 

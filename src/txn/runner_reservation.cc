@@ -168,13 +168,18 @@ void Runner::publish_loss(RetryState& retry_state, std::optional<std::uint64_t> 
   // A pool can try each other writer before it returns to this one.
   const Duration lifetime =
       kRetryWindow + std::min<Duration>(kSlotCount * retry_state.duration, kMaxRetryCycleDuration);
-  services_.recent_losses.add_loss(*retry_state.loss_signature,
-                                   {.priority = retry_state.priority,
-                                    .duration = retry_state.duration,
-                                    .loss_count = retry_state.loss_count,
-                                    .has_reserved = retry_state.has_reserved,
-                                    .pages = retry_state.pages,
-                                    .validated_pages = retry_state.validated_pages},
+  PendingRetry retry{.priority = retry_state.priority};
+  // A long reservation stalls its pages if the loser has given up and another transaction adopts
+  // it, so it takes a second loss.
+  if (is_small || services_.recent_losses.has_loss(*retry_state.loss_signature)) {
+    retry = {.priority = retry_state.priority,
+             .duration = retry_state.duration,
+             .loss_count = retry_state.loss_count,
+             .has_reserved = retry_state.has_reserved,
+             .pages = retry_state.pages,
+             .validated_pages = retry_state.validated_pages};
+  }
+  services_.recent_losses.add_loss(*retry_state.loss_signature, std::move(retry),
                                    writer_.get_context().get_time() + lifetime);
 }
 

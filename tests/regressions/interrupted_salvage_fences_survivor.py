@@ -41,7 +41,7 @@ def reproduce_bug(options: argparse.Namespace) -> None:
 
         # The command alone reaches storage-7 through the proxy.
         address = cluster.get_nodes()[SURVIVORS[1]]["address"]
-        proxy_port = options.base_port + 200
+        proxy_port = options.base_port + 201
         cluster_file = options.scratch_directory / "cluster.toml"
         cluster_file.touch(0o600)
         text = (cluster.data_directory / "cluster.toml").read_text()

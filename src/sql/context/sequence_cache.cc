@@ -282,6 +282,13 @@ Result<std::string> SequenceCache::store_position(const SequenceSchema& sequence
     SequenceCounter counter = TRY(read_and_confirm_counter(transaction, sequence, parameters));
     TRY(check_taken_values(transaction, sequence.id, position));
     TRY(check_private_block(transaction, sequence, state, position));
+    // In PostgreSQL, a restart waits for the transaction that has taken the value.
+    if (state.taken && is_in_transaction(state.taken->statement_number) &&
+        is_snapshot_counter(sequence, state.taken->parameters) &&
+        parameters.counter_key != get_own_parameters(sequence).counter_key) {
+      disable_cache_for_retry(state);
+      return make_conflict_error(fmt::format(R"(a restart of sequence "{}")", sequence.name));
+    }
     TRY(replaced_counters_.erase_rival_marker(transaction, parameters, {}));
     // The new schema version makes every session confirm its ranges.
     transaction.mark_schema_change(kSequenceTree);

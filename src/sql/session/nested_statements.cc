@@ -89,13 +89,18 @@ class SnapshotScope {
 
   // The caller interprets the rows of plan with the older catalog.
   [[nodiscard]] Result<void> check_result_types(const Plan& plan) const {
-    const auto may_have_user_type = [](const ResultColumn& column) {
+    const Catalog& old_catalog = old_catalog_->get_shared_part();
+    const Catalog& catalog = context_.catalog->get_shared_part();
+    const auto may_have_changed = [&](const ResultColumn& column) {
       const TypeId type = get_scalar_type(column.type.get_declared_id());
-      return type == TypeId::kRecord || is_user_type(type);
+      if (type == TypeId::kRecord) return true;
+      // A user type can contain any other.
+      return is_user_type(type) &&
+             (old_catalog.find_type_object(type) != catalog.find_type_object(type) ||
+              old_catalog.list_objects<TypeSchema>() != catalog.list_objects<TypeSchema>());
     };
-    if (old_catalog_->get_shared_part().get_change_count() ==
-            context_.catalog->get_shared_part().get_change_count() ||
-        std::ranges::none_of(plan.columns, may_have_user_type)) {
+    if (old_catalog.get_change_count() == catalog.get_change_count() ||
+        std::ranges::none_of(plan.columns, may_have_changed)) {
       return {};
     }
     return make_conflict_error("a concurrent schema change");
@@ -248,8 +253,8 @@ Result<std::unique_ptr<Transaction>> NestedStatementExecutor::open_snapshot_afte
   if (plan == nullptr || !plan->plan->uses_snapshot() || !lacks_own_snapshot()) return nullptr;
   ExecutionState& execution = context_.transaction_state.execution;
   const SessionLocks* const locks = context_.find_locks();
-  const bool is_fetching = is_fetching_before_first_write(context_, transactions_);
-  if (snapshot_depth_ == 0 && !transactions_.renews_snapshot() && !is_fetching) {
+  if (snapshot_depth_ == 0 && !transactions_.renews_snapshot() &&
+      !is_fetching_before_first_write(context_, transactions_)) {
     if (!execution.has_new_lock) return nullptr;
     // Keeps handle_new_lock from replacing the snapshot under the enclosing statement.
     execution.has_read_tables = true;
@@ -258,7 +263,6 @@ Result<std::unique_ptr<Transaction>> NestedStatementExecutor::open_snapshot_afte
   }
   // The snapshot of a cursor can also precede a lock of an earlier statement, or its fetch.
   const bool has_lock = execution.has_new_lock || (locks != nullptr && !locks->is_unused());
-  if (!has_lock && !is_fetching) return nullptr;
   return transactions_.open_current_snapshot(/*may_share_sync_point=*/!has_lock);
 }
 

@@ -47,10 +47,6 @@ class RowBuffer {
   // Returns the last write of key, or nullptr. It stays valid until it is rolled back.
   [[nodiscard]] const Write* find_write(TreeId tree, std::string_view key) const;
 
-  [[nodiscard]] bool has_write(TreeId tree) const {
-    return find_first_write(tree, {}, ScanDirection::kForward, writes_.size()) != nullptr;
-  }
-
   // Returns the last write of each key, ordered by tree and key.
   [[nodiscard]] std::vector<const Write*> list_last_writes() const;
 

@@ -129,7 +129,7 @@ Result<void> RowTransaction::confirm_statement() {
     TRY(fiber_.wait_for_round(point->round));
     TRY(compare_reads(first_read_of_statement_, point, ReadMode::kSnapshot));
   }
-  if (is_stale_ || reads_outdated_write_) return make_stale_error();
+  if (is_stale_ || has_outdated_writes_) return make_stale_error();
   return {};
 }
 
@@ -307,7 +307,6 @@ KeyRead RowTransaction::make_read(TreeId tree, KeyRead::Kind kind, ReadMode mode
 Result<std::optional<std::string_view>> RowTransaction::read_key(KeyRead read,
                                                                  std::string_view key) {
   const TreeId tree = read.tree;
-  record_outdated_write_read(tree);
   const ReadMode page_mode = get_page_mode(read);
   const bool writes_leaf = read.on_leaf_conflict == kFail && read.mode != ReadMode::kValidated;
   const bool needs_leaf =
@@ -353,7 +352,6 @@ Result<bool> RowTransaction::contains(TreeId tree, std::string_view key, ReadMod
 
 std::unique_ptr<Cursor> RowTransaction::scan(TreeId tree, KeyRange range, ScanDirection direction,
                                              ReadMode mode) {
-  record_outdated_write_read(tree);
   if (!is_logging() && !reads_buffer())
     return pages_->scan(tree, std::move(range), direction, mode);
   KeyRead read = make_read(tree, KeyRead::Kind::kRange, mode);

@@ -269,10 +269,6 @@ class RowTransaction final : public Transaction {
   bool has_unconfirmed_reads();
   // Sets is_stale_ if a read has missed a commit of tail_point_.
   Result<void> confirm_tail_reads();
-  // Call before each read of tree.
-  void record_outdated_write_read(TreeId tree) {
-    reads_outdated_write_ |= has_outdated_writes_ && (!is_buffering_ || writes_.has_write(tree));
-  }
 
   [[nodiscard]] bool is_logging();
   [[nodiscard]] bool reads_buffer() const {
@@ -318,10 +314,9 @@ class RowTransaction final : public Transaction {
   TransactionOptions options_;
   // Unlike options_.is_replayed, it stays set after enforce_leaf_conflicts.
   bool is_loser_replayed_ = options_.is_replayed;
-  // A statement whose only result was a row count has missed a commit, so the writes since may
-  // differ in the replay. No other result may depend on them.
+  // A statement whose only result was a row count has missed a commit, so its effects may differ in
+  // the replay. Any other result could show them.
   bool has_outdated_writes_ = false;
-  bool reads_outdated_write_ = false;
   std::shared_ptr<PageTransaction> pages_;
   std::shared_ptr<const ChangeRecord> change_record_;
   // The snapshot at which the page checks start, if begin_query has replaced it in pages_.

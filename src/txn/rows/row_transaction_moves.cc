@@ -92,9 +92,9 @@ Result<void> RowTransaction::confirm_result(bool is_row_count) {
   // The replay compares the row count. A failure here would prevent it.
   if (is_row_count && is_loser_replayed_ && !omits_validation()) {
     has_outdated_writes_ |= std::exchange(is_stale_, false);
-    reads_outdated_write_ = false;
+    return {};
   }
-  if (is_stale_ || reads_outdated_write_) return make_stale_error();
+  if (is_stale_ || has_outdated_writes_) return make_stale_error();
   return {};
 }
 
