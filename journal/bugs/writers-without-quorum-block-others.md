@@ -15,14 +15,18 @@ log 0, so a writer opened one epoch after another, registered none, and never le
 
 ## Fix
 
-`WriterHealth` counts the replicas that vote or append. A writer gives up its epoch if it lacks links to four of them that other
-nodes reach, and starts no election if that holds for log 0.
+`WriterHealth` counts the replicas that vote or append. A writer gives up its epoch if it lacks links to four voters that other
+nodes reach, and starts no election if it lacks those to four appending replicas of log 0.
+
+At first it also gave up without links to four appending replicas of its own log. One full disk beside failed links then stopped every writer,
+although the unlinked replicas copy the entries (an independent model tester, `full_disk_and_failed_links_stop_all_writers.py`).
+That now takes an entry that has timed out.
 
 ## Cost
 
-None measured.
+A writer that gives up its epoch serves no reads either, even if every other writer lacks the same links.
 
 ## Test
 
 In `tests/regressions`: `writers_without_votes_block_healthy_writer.py` and `unregistered_epoch_blocks_schema_changes.py`.
-`WriterHealthTest.WriterWhoseFourthLinkLeadsToAHungDiskGivesUpItsEpoch`
+`FourLinkTest`

@@ -27,12 +27,11 @@ void WriterHealth::tick(bool is_current, bool has_overdue_entry) {
 
   const NodeSet voting_nodes = monitor_.get_voting_nodes(kVotingTimeoutTicks);
   const NodeSet appending_nodes = monitor_.get_appending_nodes(kAppendingTimeoutTicks);
-  update_links(voting_nodes, appending_nodes);
-  stalled_logs_.reset();
+  stalled_logs_.reset().set(slot_, has_overdue_entry);
   stalled_segments_.clear();
+  update_links(voting_nodes, appending_nodes);
   // After an outage or a lag of this writer, the nodes first get the time to report and to recover.
   if (current_tick_count_ >= kVotingTimeoutTicks) update_quorums(voting_nodes, appending_nodes);
-  if (has_overdue_entry) stalled_logs_.set(slot_);
   can_commit_ = has_log_quorum(slot_) &&
                 (stalled_segments_.empty() ||
                  stalled_segments_.size() < context_.get_placement().get_segment_count());
@@ -55,8 +54,10 @@ void WriterHealth::update_links(const NodeSet& voting_nodes, const NodeSet& appe
            count_replicas(replicas, running_nodes & working_nodes) >= kQuorum;
   };
   lacks_registry_links_ = lacks_links(placement.get_log_replicas(kRegistrySlot), appending_nodes);
-  lacks_commit_links_ = lacks_links(placement.get_log_replicas(slot_), appending_nodes);
-  for (SegmentId segment = 0; segment < placement.get_segment_count(); ++segment) {
+  // The unlinked replicas normally copy the entries from their peers (L5).
+  lacks_commit_links_ =
+      !has_log_quorum(slot_) && lacks_links(placement.get_log_replicas(slot_), appending_nodes);
+  for (std::uint32_t segment = 0; segment < placement.get_segment_count(); ++segment) {
     const ReplicaSet& replicas = placement.get_segment_replicas(segment);
     // A replica that does not vote may be waiting for the end of this writer's epoch (V6).
     lacks_commit_links_ |=
@@ -67,13 +68,14 @@ void WriterHealth::update_links(const NodeSet& voting_nodes, const NodeSet& appe
 void WriterHealth::update_quorums(const NodeSet& voting_nodes, const NodeSet& appending_nodes) {
   const Placement& placement = context_.get_placement();
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
-    stalled_logs_[slot] =
-        count_replicas(placement.get_log_replicas(slot), appending_nodes) < kQuorum;
+    if (count_replicas(placement.get_log_replicas(slot), appending_nodes) < kQuorum) {
+      stalled_logs_.set(slot);
+    }
   }
   const NodeSet voters = voting_nodes & sync_.get_answering_nodes(kVotingTimeoutTicks);
-  for (SegmentId segment = 0; segment < placement.get_segment_count(); ++segment) {
+  for (std::uint32_t segment = 0; segment < placement.get_segment_count(); ++segment) {
     if (count_replicas(placement.get_segment_replicas(segment), voters) < kQuorum) {
-      stalled_segments_.push_back(segment);
+      stalled_segments_.push_back(static_cast<SegmentId>(segment));
     }
   }
 }

@@ -59,19 +59,42 @@ TEST_F(WriterHealthTest, RepeatedShortLagsEndNoEpoch) {
   }
 }
 
-TEST_F(WriterHealthTest, WriterWhoseFourthLinkLeadsToAHungDiskGivesUpItsEpoch) {
-  hang_disks(select_storage({0}));
-  commit(kWriterB, plan_increment({kX}));
-  for (const NodeId node : select_storage({2, 5})) {
-    get_cluster().get_network().block_link(kWriterA, node);
+// Writer A has no link to two of the six replicas.
+class FourLinkTest : public WriterHealthTest {
+ protected:
+  void SetUp() override {
+    WriterHealthTest::SetUp();
+    for (const NodeId node : select_storage({2, 5})) {
+      get_cluster().get_network().block_link(kWriterA, node);
+    }
+    run_for(2s);
+    wait_until_ready({kWriterA});
   }
-  start(kWriterA, plan_increment({kX}));
-  run_for(9s);
+
+  void TearDown() override {
+    for (const NodeId node : select_storage({2, 5})) {
+      get_cluster().get_network().unblock_link(kWriterA, node);
+    }
+    WriterHealthTest::TearDown();
+  }
+};
+
+TEST_F(FourLinkTest, WriterGivesUpItsEpochIfOneOfThemDoesNotVote) {
+  drop<FenceReply>(kAnyNode, kAnyNode);
+  restart(select_storage({0}));
+  run_for(7s);
   EXPECT_TRUE(has_lost_epoch(kWriterA));
   EXPECT_EQ(run(kWriterB, plan_increment({kX})), Outcome::kCommitted);
-  for (const NodeId node : select_storage({2, 5})) {
-    get_cluster().get_network().unblock_link(kWriterA, node);
+}
+
+TEST_F(FourLinkTest, WriterKeepsCommittingIfOneOfThemVotesWithAHungDisk) {
+  const WriterEpoch epoch = get_engine(kWriterA).get_writer_epoch();
+  hang_disks(select_storage({0}));
+  for (int count = 0; count < 12; ++count) {
+    EXPECT_EQ(run(kWriterA, plan_increment({kX})), Outcome::kCommitted);
+    run_for(1s);
   }
+  EXPECT_FALSE(get_engine(kWriterC).has_ended(epoch));
 }
 
 TEST_F(WriterHealthTest, LoserToACommitOnThreeHungDisksIsRefused) {
