@@ -125,7 +125,8 @@ void EpochElection::append_marker() {
                      .dependencies = previous.dependencies,
                      .low_water_mark = make_first_sequence(context_.get_loop().generate_random()),
                      .next_page_number = previous.next_page_number,
-                     .membership_version = context_.get_placement().get_version()}}};
+                     .membership_version = context_.get_placement().get_version(),
+                     .dependency_epochs = previous.dependency_epochs}}};
   enter_phase(Phase::kAppending);
 }
 
