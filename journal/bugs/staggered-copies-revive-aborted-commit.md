@@ -18,6 +18,14 @@ the same index, satisfied the dependency in E1 and in the plan of `force-restart
 A header lists the epoch of each dependency, and both places use `can_contain_dependency`. The cluster now reports the
 loss, and `force-restart` erases the rival.
 
+With that alone, the script still failed in 2 of its first 3 runs. The replicas release the aborted votes when they apply the marker, so the
+rival could commit before its own writer had applied it, without any such dependency. A replica now remembers those pages, and
+does not vote on them for a snapshot that lacks the marker (V4). Raising the vote floor instead was rejected, because it would fail
+unrelated transactions after each crash. A replica that restarts in that interval forgets the pages; two of them share both quorums.
+
+A tester also found that a marker copied the dependencies of its predecessor without their epochs, so the check was lost once the
+rival's log was closed. It now copies both.
+
 Counting only the entries that are known to be chosen was rejected without code: within the fault limit, the only
 remaining holder of a chosen entry need not know that.
 
@@ -30,7 +38,9 @@ copied pages (D7), have no epochs.
 About 16 bytes per entry on disk and on the wire, and 64 in memory; the effect on speed was not measured. The WAL has
 format version 5. Backups omit the epochs, and keep their format.
 
+A rival of an aborted attempt can wait for one more `sync_logs` round, which is 100 ms, and a repetition of its request.
+
 ## Test
 
 `tests/regressions/staggered_copies_revive_aborted_commit.py` and
-`StaggeredCopiesTest.AbortedEntryDoesNotSatisfyADependencyOnItsMarker`.
+`AbortedEntryTest`.

@@ -68,11 +68,31 @@ VoteReply VoteTable::receive(const VoteRequest& request, const LogProgress& appl
         reply.rejections.emplace_back(*rejection).sequence = held->sequence;
         continue;
       }
+      // The writer repeats its request, and learns of the marker by its next sync_logs round.
+      if (lacks_marker(request.snapshot, *held)) {
+        PROBE("votes.waited_for_marker");
+        continue;
+      }
       add_votes(request.slot, *held);
     }
     reply.acceptances.push_back(held->sequence);
   }
   return reply;
+}
+
+// An aborted entry can survive on a disk. Only a dependency on its marker keeps a rollback or a
+// salvage from committing it beside its rival (E1, R5).
+bool VoteTable::lacks_marker(const Snapshot& snapshot, const AttemptRecords& attempt) const {
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    const AbortedPages& aborted = aborted_pages_.at(slot);
+    const auto is_aborted = [&](const Record& record) {
+      return aborted.pages.contains(record.page);
+    };
+    if (snapshot[slot] < aborted.marker_index && std::ranges::any_of(attempt.records, is_aborted)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 void VoteTable::add_votes(Slot slot, HeldAttempt& attempt) {
@@ -148,9 +168,17 @@ void VoteTable::release(Slot slot, Epoch epoch, AttemptSequence sequence) {
 void VoteTable::release_decided(Slot slot, const LogProgress& applied) {
   const AttemptId first_undecided(applied.position.epoch, applied.low_water_mark);
   HeldAttempts& attempts = attempts_.at(slot);
+  AbortedPages& aborted = aborted_pages_.at(slot);
+  if (aborted.marker_index > 0 && aborted.marker_index <= pages_.get_floor()[slot]) aborted = {};
   for (auto attempt = attempts.begin();
        attempt != attempts.end() && attempt->first < first_undecided;) {
     PROBE("votes.released_by_log");
+    if (attempt->second->is_accepted && attempt->first.epoch < applied.position.epoch) {
+      aborted.marker_index = applied.position.index;
+      for (const Record& record : attempt->second->records) {
+        aborted.pages.insert(record.page);
+      }
+    }
     attempt = release(slot, attempt);
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <memory>
 #include <numeric>
@@ -68,6 +69,15 @@ class VoteTable {
     mutable bool is_announced = false;
   };
 
+  // V4: the pages of the accepted attempts that the markers of one log have aborted.
+  struct AbortedPages {
+    // The last of those markers.
+    LogIndex marker_index = 0;
+    absl::flat_hash_set<PageId> pages;
+  };
+
+  // Returns whether snapshot lacks a marker that has released a vote on a page of attempt.
+  [[nodiscard]] bool lacks_marker(const Snapshot& snapshot, const AttemptRecords& attempt) const;
   static std::unique_ptr<HeldAttempt> decode_attempt(Decoder& decoder, Epoch epoch);
   void add_votes(Slot slot, HeldAttempt& attempt);
   [[nodiscard]] std::span<const Vote> find_votes(PageId page) const;
@@ -88,6 +98,8 @@ class VoteTable {
   ClaimTable claims_;
   std::array<HeldAttempts, kSlotCount> attempts_;
   PageMap<absl::InlinedVector<Vote, 1>> votes_{kReservedPageCount};
+  // Kept until the floor includes the marker.
+  std::array<AbortedPages, kSlotCount> aborted_pages_;
   // The size of the attempts of each slot.
   std::array<std::size_t, kSlotCount> held_bytes_{};
 };

@@ -145,7 +145,10 @@ TEST_F(StaggeredCopiesTest, ReplicasOfAnEarlierEpochHeedTheDependency) {
 
 // The copies of log 0 end in an aborted entry, at the index of the marker on which its rival
 // depends.
-TEST_F(StaggeredCopiesTest, AbortedEntryDoesNotSatisfyADependencyOnItsMarker) {
+// The parameter says whether a marker has closed the rival's log.
+class AbortedEntryTest : public StaggeredCopiesTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(AbortedEntryTest, DoesNotSatisfyADependencyOnItsMarker) {
   const NodeId holder = get_storage_id(0);
   DeviceImages images = commit_after_copying_disks(0);
   const std::vector<RuleId> rules = {drop<AppendRequest>({kWriterA}, get_other_storage({holder})),
@@ -155,8 +158,15 @@ TEST_F(StaggeredCopiesTest, AbortedEntryDoesNotSatisfyADependencyOnItsMarker) {
   run_for(20ms);
   crash({kWriterA, holder});
   images.at(holder) = get_cluster().get_device(holder).image;
-  commit(kWriterB, plan_increment({kX, kZ}));
-  run_for(100ms);
+  // The replicas apply the marker before the rival's writer does.
+  const RuleId no_marker = hold<FetchReply>(kAnyNode, {kWriterB});
+  run_for(400ms);
+  const TransactionRecord& rival = start(kWriterB, plan_increment({kX, kZ}));
+  run_for(200ms);
+  remove_rule(no_marker);
+  ASSERT_EQ(wait_for_outcome(rival), Outcome::kCommitted);
+  if (GetParam()) crash({kWriterB});
+  run_for(GetParam() ? 1s : 5ms);
   crash(get_cluster().get_all_nodes());
   remove_rules(rules);
   for (const NodeId node : witnesses_) {
@@ -173,6 +183,8 @@ TEST_F(StaggeredCopiesTest, AbortedEntryDoesNotSatisfyADependencyOnItsMarker) {
   EXPECT_EQ(read_number(kWriterB, kY), 1);
   EXPECT_EQ(read_number(kWriterB, kZ), 0);
 }
+
+INSTANTIATE_TEST_SUITE_P(RivalLog, AbortedEntryTest, testing::Bool());
 
 // Nodes 0 to 5 include exactly three replicas of each log that the witnesses hold.
 TEST_F(StaggeredCopiesTest, ThreeActiveReplicasReportForTheirLog) {
