@@ -335,19 +335,22 @@ Result<Expression> bind_in_list(const Clause& clause, const ast::Expression& sub
 
 Result<Expression> bind_between(const Clause& clause, std::span<const ast::Expression> operands,
                                 bool is_symmetric) {
-  // Only two row constructors are compared field by field. Any other pair is one of values.
-  const auto is_row = [&](std::size_t index) { return operands[index].is(ast::Construct::kRow); };
-  const auto bind_operand = [&](std::size_t index, bool is_expanded) {
-    return is_expanded ? bind_row(clause, operands[index])
-                       : bind_expressions(clause, operands.subspan(index, 1));
+  const Row subject = TRY(bind_row(clause, operands[0]));
+  const auto bind_bound = [&](const ast::Expression& syntax) -> Result<Bound> {
+    Bound bound{subject, TRY(bind_row(clause, syntax))};
+    const bool is_subject_row = operands[0].is(ast::Construct::kRow);
+    if (is_subject_row == syntax.is(ast::Construct::kRow)) return bound;
+    // A row constructor is compared with a composite value as a whole. Stored definitions can also
+    // compare one of a single field with a value like that field.
+    Row& row = is_subject_row ? bound.subject : bound.value;
+    const Row& other = is_subject_row ? bound.value : bound.subject;
+    if (!is_record_type(other[0].type.id) || (row.size() == 1 && row[0].type == other[0].type))
+      return bound;
+    row = {make_anonymous_record(clause.state, std::move(row))};
+    return bound;
   };
-  const bool expands_lower = is_row(0) && is_row(1);
-  const bool expands_upper = is_row(0) && is_row(2);
-  Bound lower{.subject = TRY(bind_operand(0, expands_lower))};
-  lower.value = TRY(bind_operand(1, expands_lower));
-  Bound upper{.subject = expands_upper == expands_lower ? lower.subject
-                                                        : TRY(bind_operand(0, expands_upper))};
-  upper.value = TRY(bind_operand(2, expands_upper));
+  const Bound lower = TRY(bind_bound(operands[1]));
+  const Bound upper = TRY(bind_bound(operands[2]));
   Expression test = TRY(make_range_test(clause.state, lower, upper));
   if (!is_symmetric) return test;
   return make_expression(Construct::kOr, kBooleanType, std::move(test),

@@ -148,6 +148,15 @@ Expression make_record_constructor(StatementState& state, std::vector<OutputColu
                           std::move(arguments));
 }
 
+Expression make_anonymous_record(StatementState& state, std::vector<Expression> values) {
+  std::vector<OutputColumn> columns;
+  columns.reserve(values.size());
+  for (Expression& value : values) {
+    columns.push_back({fmt::format("f{}", columns.size() + 1), std::move(value)});
+  }
+  return make_record_constructor(state, std::move(columns));
+}
+
 Type make_record_type(StatementState& state, std::vector<RecordField> fields) {
   return {TypeId::kRecord, register_shape(state, std::move(fields))};
 }
@@ -207,15 +216,12 @@ Result<std::vector<Expression>> bind_row_elements(const Clause& clause,
 
 Result<Expression> bind_row_constructor(const Clause& clause,
                                         std::span<const ast::Expression> elements) {
-  std::vector<OutputColumn> columns;
-  for (Expression& value : TRY(bind_row_elements(clause, elements))) {
-    columns.push_back({fmt::format("f{}", columns.size() + 1), std::move(value)});
-  }
-  if (columns.size() > kMaxResultColumnCount) {
+  std::vector<Expression> values = TRY(bind_row_elements(clause, elements));
+  if (values.size() > kMaxResultColumnCount) {
     return make_error(ErrorCode::kTooManyColumns, "a row can have at most {} fields",
                       kMaxResultColumnCount);
   }
-  return make_record_constructor(clause.state, std::move(columns));
+  return make_anonymous_record(clause.state, std::move(values));
 }
 
 Result<Expression> bind_whole_row(const Clause& clause, const ScopeTable& table) {

@@ -16,6 +16,9 @@ namespace quorate::binder {
 Expression make_record_constructor(StatementState& state, std::vector<OutputColumn> columns,
                                    TypeId type = TypeId::kRecord);
 
+// Returns a record whose fields are values, with the names f1, f2 and so on.
+Expression make_anonymous_record(StatementState& state, std::vector<Expression> values);
+
 // Returns the type record with known fields.
 Type make_record_type(StatementState& state, std::vector<RecordField> fields);
 
