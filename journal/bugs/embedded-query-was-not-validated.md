@@ -16,6 +16,8 @@ of the first locking statement are not validated.
 ## Fix
 
 After a write or lock, each such query counts as a further statement (`begin_embedded_query`). It cannot move the snapshot, so it is compared with a sync point.
+A waiting session's query without row locks is exempt, because the new statement lost its protection, as a tester's `waiting_embedded_query_is_not_protected.py`
+showed.
 
 ## Cost
 

@@ -294,6 +294,11 @@ Result<void> TransactionController::move_command_snapshot() {
 
 Result<void> TransactionController::begin_embedded_query() {
   if (!state_.execution.has_writing_statement) return {};
+  // The caller is then a query without row locks, whose reads are protected.
+  if (context_.row_waiter != nullptr && is_interactive() &&
+      !context_.row_waiter->is_in_statement() && !context_.is_reading_portal) {
+    return {};
+  }
   TRY(begin_statement(StatementKind::kRead));
   if (!is_interactive() || !get_options().is_read_committed) return {};
   return move_snapshot(/*may_share_sync_point=*/true, /*may_move=*/false);
@@ -304,6 +309,8 @@ Result<std::unique_ptr<Transaction>> TransactionController::open_current_snapsho
   const std::unique_ptr<Transaction> transaction = TRY(context_.independent_runner->begin(
       {.is_strong = !may_share_sync_point || !has_synchronized_batch_}));
   has_synchronized_batch_ = true;
+  // The next query must not miss a commit of this snapshot.
+  state_.execution.has_sync_point = false;
   return transaction->copy_snapshot();
 }
 
@@ -679,6 +686,11 @@ void TransactionController::detach_transaction() {
 
 Result<void> TransactionController::check_deferred_constraints(bool is_commit) {
   if (state_.execution.deferred_checks.get_added_count() == 0) return {};
+  // An unfinished query would keep the check from being repeated after a wait.
+  if (context_.row_waiter != nullptr) {
+    if (is_commit) portals_.close_running_portals();
+    TRY(portals_.buffer_running_portals());
+  }
   // In PostgreSQL, these checks have a snapshot of their own, as a further statement would.
   if (is_interactive() && get_options().is_read_committed && !renews_snapshot())
     TRY(renew_snapshot(StatementKind::kRead));

@@ -1,0 +1,26 @@
+# An open cursor failed a waiting session's deferred check
+
+## Found by
+
+An independent model tester, script `open_cursor_fails_deferred_key_check.py`.
+
+## Symptom
+
+With waiting, `COMMIT` got `40001` after another session had replaced the parent of a deferred key. That was a regression of [the late
+lock](deferred-foreign-key-locks-parent-early.md).
+
+## Cause
+
+An unfinished query keeps the snapshot, so the check could not be repeated after its wait.
+
+## Fix
+
+The commit closes the portals before the check, and `SET CONSTRAINTS` buffers them.
+
+## Cost
+
+None.
+
+## Test
+
+That script, in `tests/regressions`.
