@@ -60,24 +60,30 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 | Temporary tables | With 2,000 of them, `SELECT 1` takes 4 to 11 ms. With any, a cursor that calls a function can get `0A000` after a write |
 | Locks | Under `wait`, `FOR NO KEY UPDATE SKIP LOCKED` skips a row that is held `FOR KEY SHARE SKIP LOCKED`. One of 9,300 waiting transactions got `40001` without a fault. A `LOCK TABLE` that `ROLLBACK TO` has undone can still fail the commit |
 | Speed | Beside bulk loads, deletes, index builds and faults, 2% of short inserts with a serial key got `40001`, and five took 20 s |
-- After a write under `READ COMMITTED`, `has_table_privilege` misses a committed `REVOKE`.
 - Under `READ COMMITTED`, a cursor over a `STABLE` function that calls a volatile one gets `0A000` after any other statement.
 - Beside concurrent creations and drops of slots, about 20% of the writing statements that create a `test_decoding` slot got `40001`, although the slot then existed.
 - A read error in a log file about 10 s after the target once failed a `restore --verify-only` that damage to the same file did not fail.
 - Defining custom settings takes quadratic time: 33 s for 20,000.
 - Recreating any sequence gives `40001` to the next `pg_notify` or `pg_advisory_unlock` of a `READ COMMITTED` transaction that has written.
+- About 0.4% of waiting transactions with an insert of a generated key got an unexplained `40001` under faults.
+- With caches of 2 to 4 MB, large one-shot transactions took 24 s, and under faults got no answer for 60 s.
+- `DISCARD SEQUENCES` seems to make a one-shot transaction interactive.
+- A `CHECK` that passes a literal to a function with a row type parameter gives `42704`. Moving a row between partitions can get `55000` or `42P10`.
+- After a failure in a restore's last step, `restore` says that the directory holds a cluster, and `cluster start` says to repeat the restore.
+- A `CHECK` of 0.4.0 with an overlong literal for an array of a domain rejects inserts after the upgrade.
+- A backup chain of 0.4.0 continues incrementally after the upgrade, although the manual says that a new one starts.
+- Of two concurrent `force-restart` commands, one can wait 60 s. `cluster verify` took over 100 s on 4,096 nearly empty segments.
 
 ## From reading the code
 
 - A table lock fails its open readers only when its holder ends. A `READ COMMITTED` reader that commits before the holder's rollback, or beside
   DDL that is rolled back, can form a cycle with that holder's reads. Rule B of the design review, a counter at the request, would close that.
-- A `READ COMMITTED` block of over 1 s that reads a hot row after a write lost all of 8 attempts on different connections. Release 0.4.0 commits it.
 - `WITH HOLD` is computed before deferred triggers, `TRUNCATE` succeeds under the session's own open cursor, and a `CYCLE` sequence's key takes no lock with waiting. Each was seen once.
 - With 9,000 sessions that read old snapshots at once, half got `57P03` on a healthy cluster. That was seen once.
-- After a write under `READ COMMITTED`, `COPY FROM` and a `STABLE` function's queries do not compare the kept catalog with the newest.
-- A backfill after `ALTER DOMAIN ... SET DEFAULT` misses a concurrent insert under `REPEATABLE READ`.
 - A restart of a sequence misses an open insert of a value that its client had fetched before, unless a default, trigger or lock ties the table to it.
-- The bodies of temporary functions and prepared statements count towards no memory limit.
+- The bodies of temporary functions count towards no memory limit, nor does the sum of all sessions' prepared statements.
+- A transaction that never commits disarms no guard, and neither does a waiting session beside a holder that does not wait.
+- With waiting, a statement that has a new unique key in each execution, and whose trigger reads a busy row, is repeated without a limit.
 - Pages that release 0.4.0 copied have no page bound (D7), and the bound ignores an unchosen entry at the same index.
 - `GenerationRegistry::store_entries` does not repeat a failed write.
 - An upgrade from 0.1.0 needs `force-restart` if two replicas lag and two WALs were truncated after their checkpoints.
@@ -115,8 +121,6 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 
 ## Tests
 
-- About 1% of the seeds of `quorate_simulator --waits` fail with a needless `40001`. A trial passed 1,000 seeds by giving spills and the
-  records of aborted transaction ids the mark of Q4, together with snapshot moves across unrelated schema changes. It was not finished or reviewed.
 - No seed reaches the spare sequence ranges, because their thresholds are not drawn.
 - No scripted test or seed detects these mutations: R6 "does not check the page store at a start", E2 "skips to another history" and
   "applies the entries of another history", and T2 "skips without raising the floor". Another check may mask each.
