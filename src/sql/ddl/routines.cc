@@ -90,7 +90,10 @@ Result<void> add_parameter(StatementContext& context, const ast::CreateRoutine::
     if (earlier.mode == ParameterMode::kVariadic)
       return make_definition_error("a VARIADIC parameter must be the last");
     if (!earlier.default_sql.empty() && !syntax.default_value) {
-      return make_definition_error("each parameter after one with a default needs a default too");
+      if (!context.is_restoring() || !parameter.is_input())
+        return make_definition_error("each parameter after one with a default needs a default too");
+      // Release 0.4.0 discarded DEFAULT NULL, which is the only way to such a signature.
+      parameter.default_sql = "NULL";
     }
   }
   routine.parameters.push_back(std::move(parameter));

@@ -115,6 +115,16 @@ TEST_F(RestoreScriptTest, CreatesAPartitionKeyThatFollowsARelationName) {
   restore_schema();
 }
 
+TEST_F(RestoreScriptTest, SuppliesANullDefaultThatAnEarlierReleaseDiscarded) {
+  const char* const creation =
+      "CREATE FUNCTION get_price(weight int DEFAULT 1, coupon text) RETURNS text LANGUAGE sql "
+      "AS 'SELECT concat(weight, coupon)'";
+  EXPECT_THAT(session_.execute_query(creation), has_responses("ERROR 42P13"));
+  session_.run_statements("SET quorate.restore_mode = on");
+  session_.run_statements(creation);
+  EXPECT_THAT(session_.select_rows("SELECT get_price()"), has_responses("1"));
+}
+
 TEST_F(RestoreScriptTest, ValidatesADomainInsideArraysAndRecords) {
   session_.run_statements(
       "CREATE DOMAIN weight AS int; CREATE DOMAIN weights AS weight[];"
