@@ -69,6 +69,7 @@ Result<void> freeze_literals(StatementContext& context, ast::Expression& express
   }
   // The fields of an interval type take part in reading it, and the added cast would have none.
   if (is_cast || (type.id == TypeId::kInterval && type.typmod != kNoTypmod)) return {};
+  TRY(check_not_row_type(*context.catalog, type.id));
   wrap_in_cast(*context.catalog, type.id, expression);
   return {};
 }
