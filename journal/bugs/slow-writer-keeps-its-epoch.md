@@ -18,6 +18,10 @@ Heartbeats required only that replies arrive, whereas serving requires a round t
 A writer whose rounds have been too late for 250 ticks sends no heartbeat and starts no election, until a round is in time.
 The ticks of an outage do not count, so the election after one is not delayed.
 
+At first, rounds that waited for an unchosen entry counted too. A stall of the fourth disk then ended every epoch, and no writer
+returned while that disk was slow (an independent model tester, `disk_stall_leaves_slow_quorum_without_writers.py`). Only late
+replies and unapplied chosen entries count now.
+
 ## Cost
 
 A writer that is over 1 s behind for 5 s without a break loses its epoch, so its open transactions get `40001`. It has answered

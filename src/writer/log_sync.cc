@@ -56,7 +56,18 @@ bool LogSync::has_quorum() const {
   return last_answer_tick_ && context_.get_tick_count() - *last_answer_tick_ <= kQuorumTimeoutTicks;
 }
 
+bool LogSync::is_behind_storage(Duration max_age) const {
+  for (Slot slot = 0; slot < kSlotCount; ++slot) {
+    if (applier_.get_applied(slot).position < chosen_positions_.at(slot)) return true;
+  }
+  return !applier_.is_consistent() || context_.get_time() - answered_start_time_ > max_age;
+}
+
 void LogSync::handle(NodeId sender, const SyncReply& reply) {
+  for (const LogStatus& status : reply.statuses) {
+    if (status.slot >= kSlotCount) continue;
+    chosen_positions_.at(status.slot) = std::max(chosen_positions_.at(status.slot), status.chosen);
+  }
   reply_ticks_[sender] = context_.get_tick_count();
   const std::optional<SyncTargets> targets = prober_.handle(sender, reply);
   if (!targets) return;
@@ -70,6 +81,7 @@ void LogSync::handle(NodeId sender, const SyncReply& reply) {
 
 void LogSync::handle_targets(const SyncTargets& targets) {
   last_answer_tick_ = context_.get_tick_count();
+  answered_start_time_ = targets.start_time;
   if (answered_rounds_.size() == kMaxAnsweredRoundCount) answered_rounds_.pop_back();
   answered_rounds_.push_back(targets);
   for (Slot slot = 0; slot < kSlotCount; ++slot) {

@@ -37,6 +37,10 @@ class LogSync {
   // Returns whether four replicas of every log in use have answered recently.
   [[nodiscard]] bool has_quorum() const;
 
+  // Returns whether the last answered round started over max_age ago, or a replica has reported a
+  // chosen entry that is not applied. Otherwise an incomplete round is waiting for storage.
+  [[nodiscard]] bool is_behind_storage(Duration max_age) const;
+
   // Returns the storage nodes that have replied within max_silent_ticks.
   [[nodiscard]] NodeSet get_answering_nodes(std::uint64_t max_silent_ticks) const;
 
@@ -62,6 +66,8 @@ class LogSync {
   std::optional<std::uint64_t> last_answer_tick_;
   // Per node, when its last reply arrived.
   NodeArray<std::uint64_t> reply_ticks_;
+  MonotonicTime answered_start_time_;
+  LogPositions chosen_positions_{};
   std::uint64_t completed_round_ = 0;
   MonotonicTime completed_start_time_;
   Duration lag_{};

@@ -7,6 +7,8 @@ namespace {
 
 // A writer whose sync_logs rounds have been too late for this long gives up its epoch.
 constexpr std::uint64_t kMaxLaggingTicks = 250;
+// The bound of S4.
+constexpr Duration kMaxAnswerAge = std::chrono::seconds(1);
 // A node that has not voted for this long is not expected to. It equals the timeout of a vote
 // round.
 constexpr std::uint64_t kVotingTimeoutTicks = 200;
@@ -22,7 +24,9 @@ std::size_t count_replicas(const ReplicaSet& replicas, const NodeSet& nodes) {
 
 void WriterHealth::tick(bool is_current, bool has_overdue_entry) {
   current_tick_count_ = is_current ? current_tick_count_ + 1 : 0;
-  lagging_tick_count_ = is_current ? 0 : lagging_tick_count_ + (sync_.has_quorum() ? 1 : 0);
+  // A round that waits for an entry to be chosen delays every writer, and may need their epochs.
+  const bool is_lagging = !is_current && sync_.is_behind_storage(kMaxAnswerAge);
+  lagging_tick_count_ = is_lagging ? lagging_tick_count_ + (sync_.has_quorum() ? 1 : 0) : 0;
   if (!context_.is_heartbeat_tick()) return;
 
   const NodeSet voting_nodes = monitor_.get_voting_nodes(kVotingTimeoutTicks);

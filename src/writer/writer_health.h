@@ -56,7 +56,8 @@ class WriterHealth {
   const LogSync& sync_;
   StorageMonitor monitor_;
 
-  // The ticks since the writer was last current, in which a quorum has kept answering.
+  // The ticks since the writer was last current or level with storage, in which a quorum has kept
+  // answering.
   std::uint64_t lagging_tick_count_ = 0;
   // The ticks since it was last not current.
   std::uint64_t current_tick_count_ = 0;

@@ -97,6 +97,18 @@ TEST_F(FourLinkTest, WriterKeepsCommittingIfOneOfThemVotesWithAHungDisk) {
   EXPECT_FALSE(get_engine(kWriterC).has_ended(epoch));
 }
 
+TEST_F(WriterHealthTest, RoundsThatWaitForAHungFourthDiskEndNoEpoch) {
+  const WriterEpoch epoch = get_engine(kWriterA).get_writer_epoch();
+  crash(select_storage({2, 5}));
+  hang_disks(select_storage({0}));
+  start(kWriterA, plan_increment({kX}));
+  run_for(10s);
+  EXPECT_FALSE(get_cluster().is_ready(kWriterA));
+  get_device_conditions(get_storage_id(0)).is_hung = false;
+  run_for(2s);
+  EXPECT_FALSE(get_engine(kWriterC).has_ended(epoch));
+}
+
 TEST_F(WriterHealthTest, LoserToACommitOnThreeHungDisksIsRefused) {
   commit(kWriterB, plan_increment({kX}));
   run_for(5s);
