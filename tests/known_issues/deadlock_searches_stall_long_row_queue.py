@@ -6,6 +6,7 @@ sessions of another writer wait for it. Each of them commits as soon as its UPDA
 waiter searches the whole queue for a deadlock once a second, which takes all of the writer's CPU.
 
 The control sets deadlock_timeout to one hour.
+Depends on timing.
 """
 import base64
 import collections

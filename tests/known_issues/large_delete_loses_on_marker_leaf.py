@@ -6,6 +6,7 @@ instead of erasing the entry. It then outgrows its buffer with a private copy of
 markers, which each short update of another writer's recent row changes. Release 0.4.0 commits.
 
 The control does not import the row again.
+Depends on timing.
 """
 import contextlib
 import threading

@@ -7,6 +7,7 @@ of writer-1's shard. Once the transaction has outgrown its buffer, it validates 
 immediate retry commits.
 
 The control uses an ordinary index (shard_by_writer = off).
+Depends on timing.
 """
 import contextlib
 import itertools

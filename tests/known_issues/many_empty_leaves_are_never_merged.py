@@ -6,6 +6,7 @@ meant to request those merges again, but they do not if they pass more than 65,5
 table of 10 rows then keeps its 578 MB, and min(id) reads all of it each time.
 
 In the control, the writer keeps running.
+Depends on timing.
 """
 import signal
 import time

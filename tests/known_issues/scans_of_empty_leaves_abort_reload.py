@@ -1,6 +1,7 @@
 """A reload gets 40001, because queries make a writer merge the leaves that a DELETE has emptied.
 
 The reload changes the schema, so it writes private pages. --control omits the queries.
+Depends on timing.
 """
 import argparse
 import time

@@ -1,5 +1,6 @@
 """A SERIALIZABLE transaction updates a busy row, and then waits over 1 s for a contended advisory
 lock, while its session holds another one. Its retries lose too. --control takes the lock first.
+Depends on timing.
 """
 import argparse
 import contextlib

@@ -4,6 +4,7 @@ Trigger: a writer has a cache of 8 MiB. SESSION_COUNT of its sessions each inser
 serial key in a transaction block, and then all send COMMIT. No two of them conflict by key.
 
 The control has a cache of 512 MiB.
+Depends on timing.
 """
 import base64
 import collections

@@ -1,8 +1,8 @@
 """TXN9: a query returns an older version of a row than the preceding FETCH, and COMMIT succeeds.
 
-Under READ COMMITTED, one message has a query, a FETCH whose VOLATILE function reads a counter, and
-a query of that counter. Another session increments it meanwhile. In PostgreSQL 15, the values never
-decrease.
+A READ COMMITTED block has called nextval, and has written no row. One message then has a query, a
+FETCH whose VOLATILE function reads a counter, and a query of that counter. Another session
+increments it meanwhile. In PostgreSQL 15, the values never decrease.
 
 Trigger: the statements share a sync point. --control sends each in a message of its own.
 
@@ -18,10 +18,10 @@ import psycopg
 from harness import BugFound, run_reproduction, start_cluster
 
 SCHEMA = """
-CREATE TABLE counters (total int); INSERT INTO counters VALUES (0);
+CREATE TABLE counters (total int); INSERT INTO counters VALUES (0); CREATE SEQUENCE report_ids;
 CREATE TABLE parcels (id int PRIMARY KEY); INSERT INTO parcels VALUES (1), (2), (3);
 CREATE FUNCTION get_total() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (TABLE counters); END'"""
-STATEMENTS = ["SELECT FROM parcels WHERE id = 0", "SELECT FROM pg_sleep(0.008)",
+STATEMENTS = ["FETCH report", "SELECT FROM parcels WHERE id = 0", "SELECT FROM pg_sleep(0.005)",
               "FETCH report", "TABLE counters"]
 TIMEOUT_SECONDS = 15
 
@@ -30,8 +30,9 @@ def read_totals(reader: psycopg.Connection, messages: list[str]) -> list[int]:
     """Returns the values that a committed block has read, in their order."""
     totals = []
     reader.execute("BEGIN ISOLATION LEVEL READ COMMITTED")
-    reader.execute("DECLARE report CURSOR FOR SELECT get_total() FROM parcels")
     try:
+        reader.execute("SELECT nextval('report_ids')")
+        reader.execute("DECLARE report CURSOR FOR SELECT get_total() FROM parcels")
         for message in messages:
             cursor = reader.execute(message)
             totals += [row[0] for row in cursor.fetchall() if row]

@@ -44,7 +44,22 @@ bool excludes_readers(const ast::DdlStatement& statement, bool is_standalone) {
     return std::ranges::any_of(body->actions, is_access_exclusive);
   if (const auto* body = std::get_if<ast::ChangeTrigger>(&statement.body)) return !body->comment;
   const auto* drop = std::get_if<ast::DropObjects>(&statement.body);
-  return drop != nullptr && drop->kind == ast::ObjectKind::kIndex && !is_standalone;
+  if (drop != nullptr) return drop->kind != ast::ObjectKind::kIndex || !is_standalone;
+  return std::holds_alternative<ast::DropRoutines>(statement.body);
+}
+
+// Also marks the parents of the foreign keys that editor has removed.
+void mark_exclusive_locks(CatalogEditor& editor, const Catalog& old_catalog) {
+  for (const ObjectId id : editor.get_context().used_trees.get_altered_table_ids()) {
+    const auto* old_table = old_catalog.find_object<TableSchema>(id);
+    const auto* table = editor.get_catalog().find_object<TableSchema>(id);
+    if (old_table == nullptr || old_table == table) continue;
+    editor.get_transaction().mark_schema_change(get_exclusive_lock_id(id));
+    for (const ForeignKey& key : old_table->foreign_keys) {
+      if (table == nullptr || std::ranges::count(table->foreign_keys, key.id, &ForeignKey::id) == 0)
+        editor.get_transaction().mark_schema_change(get_exclusive_lock_id(key.parent_table_id));
+    }
+  }
 }
 
 }  // namespace
@@ -113,12 +128,7 @@ Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, const DdlParam
   }
   if (is_temporary) return editor.take_result();
   TRY(update_all_partitions(editor, old_catalog));
-  if (excludes_readers(statement, is_standalone)) {
-    for (const ObjectId id : context.used_trees.get_altered_table_ids()) {
-      if (old_catalog.find_any_object(id) != editor.get_catalog().find_any_object(id))
-        context.transaction->mark_schema_change(get_exclusive_lock_id(id));
-    }
-  }
+  if (excludes_readers(statement, is_standalone)) mark_exclusive_locks(editor, old_catalog);
   if (editor.has_changed_type_name()) TRY(rebuild_type_name_indexes(editor));
   if (editor.has_changed_type_name() || has_changed_partitioned_table(editor, old_catalog))
     TRY(update_published_tables(editor));
