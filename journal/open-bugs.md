@@ -6,6 +6,7 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `undeclared_rollback_revives_discarded_commit.py`
 - `lost_newest_wal_files_hide_commit.py`
 - `salvage_repeats_sequence_value.py`
+- `dump_loses_rows_with_regprocedure.py`
 - `upgrade_keeps_faulty_definitions.py`
 - `upgrade_changes_existing_slots.py`
 - `read_committed_readers_see_opposite_orders.py`

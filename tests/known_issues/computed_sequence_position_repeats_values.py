@@ -1,4 +1,4 @@
-"""A client reserves a block of ids by setval(s, id + n), where id is the result of a column default.
+"""A client reserves a block of ids by setval(s, id + n), where id comes from a column default.
 
 The default takes its value from the connection's range, which another connection's has followed.
 The sequence therefore moves back, and repeats a value. In PostgreSQL 15 that id is the newest.
