@@ -88,6 +88,8 @@ bool Rebaser::try_rebase_leaf(PageAccess& access, const PageRef& newest) const {
       !has_same_range(*before, *newest) || std::ranges::count(excluded_trees_, access.tree) > 0) {
     return false;
   }
+  // Only the changes of recorded keys are repeated. A lane of the change feed has none.
+  if (std::ranges::count(keys_, access.tree, &Key::tree) == 0) return false;
   access.redo.clear();
   // The keys of other leaves are absent from all three versions.
   return std::ranges::all_of(keys_, [&](const Key& recorded) {
