@@ -72,6 +72,11 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 - After a failure in a restore's last step, `restore` says that the directory holds a cluster, and `cluster start` says to repeat the restore.
 - A `CHECK` of 0.4.0 with an overlong literal for an array of a domain rejects inserts after the upgrade.
 - A backup chain of 0.4.0 continues incrementally after the upgrade, although the manual says that a new one starts.
+- With all disks at 0.7 s per write, a restarted writer commits nothing for 30 s. Bulk loads over a shared link of 300 Mbit/s end epochs.
+- With waiting, a bulk insert with deferred keys takes three times as long as in 0.4.0. A fetch or `COPY TO` whose volatile function reads a changed row gets `40001`.
+- `NOTIFY` seems to fix a `REPEATABLE READ` snapshot early, and the creation of the first `test_decoding` slot to move it.
+- The feed does not order `ADD COLUMN`, or a change of a replica identity or publication, after the open writes of the table.
+- `pg_dump` of a routine that 0.4.0 stored with `DEFAULT NULL` does not load. `restore --verify-only` accepts a time at which a page's redo does not apply.
 - Of two concurrent `force-restart` commands, one can wait 60 s. `cluster verify` took over 100 s on 4,096 nearly empty segments.
 
 ## From reading the code
@@ -121,6 +126,9 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 
 ## Tests
 
+- Seed 855 of `--waits` fails in the page oracle. A replica with a gap relays the history of a peer that has rightly collected it behind a silent writer,
+  and the oracle considers only the relaying replica's silence. The seed passes with that peer's.
+- `RepositoryFixture` has no epoch ids, so it accepts unverified history and would miss a false refusal. The simulator never exercises a foreign forced restart.
 - No seed reaches the spare sequence ranges, because their thresholds are not drawn.
 - No scripted test or seed detects these mutations: R6 "does not check the page store at a start", E2 "skips to another history" and
   "applies the entries of another history", and T2 "skips without raising the floor". Another check may mask each.

@@ -39,7 +39,9 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         )
         try:
             while not signal_active_writer():
-                if verification.poll() is not None:
+                if exit_code := verification.poll():
+                    raise RuntimeError(f"the command has exited with {exit_code} before the signal")
+                if exit_code == 0:
                     raise TriggerMissed("the command has ended before the signal")
             if not wait_until(lambda: verification.poll() is not None, VERIFY_TIMEOUT_SECONDS):
                 states = {
