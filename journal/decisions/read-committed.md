@@ -44,6 +44,16 @@ writers and `--zone-rtt-ms 1`. Each run was `quorate bench run --clients 900 --w
 
 Offered 20,000/s of that `application` mix, both fell behind, at 13,900 to 14,700 and 13,500 to 14,400. It does not use `READ COMMITTED`.
 
+Commit `f16bd48b`, which adds the fixes of waiting, writer health, storage and cursors, ran in the same way. Its runs waited 29, 54 and 90 s for the host's CPUs, against 24, 3 and 17 s
+for the release, so the difference is an upper bound. It does not show whether those fixes have a cost of their own.
+
+| Mix | | Release 0.4.0 | `f16bd48b` |
+|---|---|---|---|
+| `services` at 8,000/s | p99 ms | 24; 21; 21 | 47; 42; 59 |
+| | Retries | 976; 897; 949 | 2,543; 2,291; 2,957 |
+| `services`, closed loop | Commits/s | 12,957; 14,907; 14,422 | 10,385; 12,411; 9,327 |
+| `application`, closed loop | Commits/s | 13,356; 14,103; 14,349 | 13,675; 9,768; 11,377 |
+
 The rest of this page describes the design of release 0.4.0. Only its moves of the snapshot remain.
 
 ## Problem
