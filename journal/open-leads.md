@@ -77,6 +77,7 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 - `NOTIFY` seems to fix a `REPEATABLE READ` snapshot early, and the creation of the first `test_decoding` slot to move it.
 - The feed does not order `ADD COLUMN`, or a change of a replica identity or publication, after the open writes of the table.
 - `pg_dump` of a routine that 0.4.0 stored with `DEFAULT NULL` does not load. `restore --verify-only` accepts a time at which a page's redo does not apply.
+- A volatile function misses the commits before a `FETCH` if the cursor calls it only through a stable one.
 - Of two concurrent `force-restart` commands, one can wait 60 s. `cluster verify` took over 100 s on 4,096 nearly empty segments.
 
 ## From reading the code

@@ -19,6 +19,8 @@ lock.
 They get it exactly until the first write or locking statement. Afterwards they are [validated](embedded-query-was-not-validated.md).
 A tester's `read_only_cursor_function_misses_commit.py` showed that a read-only block and a stable caller were left out. The condition on fetches is deleted.
 Its `query_after_fetch_reads_older_row.py` then showed the next query of the batch behind that snapshot, which therefore ends the sharing of a sync point.
+Without any condition, a read-only scan failed after unrelated schema changes (`read_only_scan_fails_after_schema_change.py`). So only a lock or the fetch of a
+deferred cursor gets such a snapshot, and a cursor with only a stable caller does not.
 
 ## Cost
 

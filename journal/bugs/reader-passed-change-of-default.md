@@ -17,6 +17,7 @@ The reader compared names, types and checks. It could not compare defaults, beca
 An `ALTER TABLE` that changes a table marks its exclusive lock, as `LOCK TABLE` does, unless PostgreSQL takes a weaker lock for all its actions. So do `DROP TRIGGER`, and `DROP INDEX` beside another statement.
 A tester's `reader_passes_cascaded_drop.py` added every `DROP` of a relation or routine, and the parent of a removed foreign key. `REINDEX` and `CREATE TABLE
 ... PARTITION OF` mark nothing.
+A key that a partition inherits is exempt, as `dropped_partition_fails_reader_of_referenced_table.py` requires.
 
 ## Cost
 

@@ -36,6 +36,8 @@ bool has_quorums(const WriterHealth& health, const WriteSet& write_set,
 
 Result<Runner::Outcome> Runner::try_commit(PreparedAttempt& prepared, RetryState& retry_state,
                                            absl::FunctionRef<std::optional<Outcome>()> check) {
+  // A loss on a sampled page would end the reservation.
+  if (retry_state.ticket) return commit_attempt(prepared, retry_state, check);
   const std::optional<PreparedAttempt> sample =
       prepare_separator_sample(services_, fiber_, prepared);
   if (!sample) return commit_attempt(prepared, retry_state, check);

@@ -168,9 +168,9 @@ class RestoreJob {
   RestoreJob(const BackupReader& reader, ProgressPrinter& progress)
       : reader_(reader), progress_(progress) {}
 
-  // Replaces any earlier sessions.
+  // Keeps any earlier sessions only for the first attempt of a validation.
   Result<void> connect(const std::vector<std::string>& dsns) {
-    connections_.clear();
+    initial_connections_ = std::exchange(connections_, {});
     for (const std::string& dsn : dsns) {
       connections_.push_back(
           TRY(client::retry_refused_connection([&] { return open_maintenance_session(dsn); })));
@@ -222,7 +222,7 @@ class RestoreJob {
     TRY(client::run_in_parallel(static_cast<int>(connections_.size()), [&](int connection_index) {
       Result<void> result;
       for (std::size_t index = 0; result && (index = next_task_index++) < stage.tasks.size();) {
-        result = run_task(connections_[connection_index], stage, stage.tasks[index]);
+        result = run_task(connection_index, stage, stage.tasks[index]);
       }
       if (!result) is_aborted_ = true;
       return result;
@@ -234,16 +234,25 @@ class RestoreJob {
   [[nodiscard]] std::size_t get_rejection_count() const { return rejection_count_; }
 
  private:
-  Result<void> run_task(client::Connection& connection, const RestoreStage& stage,
-                        const RestoreTask& task) {
+  // A session from before the stage "settings" has none of the stored ones.
+  Result<void> validate_step(int connection_index, const BackupStep& step) {
+    if (!initial_connections_.empty()) {
+      Result<void> result = execute_step(initial_connections_[connection_index], step);
+      if (result || !is_rejection(result.error())) return result;
+    }
+    return execute_validation(connections_[connection_index], step);
+  }
+
+  Result<void> run_task(int connection_index, const RestoreStage& stage, const RestoreTask& task) {
     for (BackupPosition position : task) {
       if (is_aborted_) break;
       // The file may have been overwritten since it was checked.
       const std::optional<BackupStep> step = TRY(reader_.read_step(position));
       if (!step) return make_error(ErrorCode::kDataCorrupted, "the backup file has changed");
       TRY(record_outcome(stage, *step,
-                         is_validation_stage(stage.name) ? execute_validation(connection, *step)
-                                                         : execute_step(connection, *step)));
+                         is_validation_stage(stage.name)
+                             ? validate_step(connection_index, *step)
+                             : execute_step(connections_[connection_index], *step)));
     }
     return {};
   }
@@ -268,6 +277,7 @@ class RestoreJob {
 
   const BackupReader& reader_;
   std::vector<client::Connection> connections_;
+  std::vector<client::Connection> initial_connections_;
   std::atomic<bool> is_aborted_ = false;
 
   // Guards the members below while a stage runs.

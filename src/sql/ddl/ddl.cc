@@ -56,6 +56,7 @@ void mark_exclusive_locks(CatalogEditor& editor, const Catalog& old_catalog) {
     if (old_table == nullptr || old_table == table) continue;
     editor.get_transaction().mark_schema_change(get_exclusive_lock_id(id));
     for (const ForeignKey& key : old_table->foreign_keys) {
+      if (key.inherited_id != 0) continue;
       if (table == nullptr || std::ranges::count(table->foreign_keys, key.id, &ForeignKey::id) == 0)
         editor.get_transaction().mark_schema_change(get_exclusive_lock_id(key.parent_table_id));
     }

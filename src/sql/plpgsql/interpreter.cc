@@ -109,6 +109,10 @@ class Interpreter {
     for (const auto& [label, index] : std::views::reverse(visible_variables_)) {
       if (reference != nullptr && program_.variables[index].name == reference->column &&
           reference->schema.empty() && (reference->table.empty() || reference->table == label)) {
+        const Variable::Kind kind = variables_.get_variable(index).kind;
+        if (!reference->table.empty() && kind != Variable::Kind::kScalar) continue;
+        // The type of a record's value can differ in the next call.
+        if (kind == Variable::Kind::kRecord) return Type{TypeId::kRecord};
         return TRY(variables_.get_value(index)).type;
       }
     }

@@ -137,6 +137,13 @@ void Variables::update_fields(Variable& variable) {
     if (has_value) fields.erase(field);
   }
   variable.columns = std::move(columns);
+  // The id of an undone column is used again.
+  const auto* table = std::get_if<TableSchema>(object);
+  for (auto field = fields.begin(); table != nullptr && field != fields.end();) {
+    const bool is_undone = field->first >= table->next_column_id;
+    if (is_undone) memory_->release_value(field->second.value);
+    field = is_undone ? fields.erase(field) : std::next(field);
+  }
 }
 
 void Variables::release_values(Variable& variable) {
@@ -190,7 +197,10 @@ Result<void> Variables::assign_record(VariableIndex index, const TypedValue& sou
   const RecordView view(record);
   TRY(assign_row({&target, 1}, source.columns ? source.columns : TRY(get_record_columns(record)),
                  view.get_fields()));
-  if (!is_row) set_row_type(index, view.get_type());
+  // Unlike a record, the row of a partition does not convert to that of its parent.
+  const auto* table = std::get_if<TableSchema>(context_.catalog->find_type_object(view.get_type()));
+  if (!is_row && (table == nullptr || table->partitioned_table_id == 0))
+    set_row_type(index, view.get_type());
   return {};
 }
 

@@ -263,6 +263,8 @@ Result<std::unique_ptr<Transaction>> NestedStatementExecutor::open_snapshot_afte
   }
   // The snapshot of a cursor can also precede a lock of an earlier statement, or its fetch.
   const bool has_lock = execution.has_new_lock || (locks != nullptr && !locks->is_unused());
+  // Within one statement, its own snapshot is a valid one, and a newer catalog could fail it.
+  if (!has_lock && !context_.is_reading_portal) return nullptr;
   return transactions_.open_current_snapshot(/*may_share_sync_point=*/!has_lock);
 }
 
