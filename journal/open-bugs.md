@@ -8,15 +8,19 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `salvage_repeats_sequence_value.py`
 - `dump_loses_rows_with_regprocedure.py`
 - `upgrade_keeps_faulty_definitions.py`
+- `dump_changes_overload_of_old_view.py`, `restored_null_default_makes_call_ambiguous.py`, `row_between_other_composite_fails.py`
 - `upgrade_changes_existing_slots.py`
 - `read_committed_readers_see_opposite_orders.py`
 - `shared_lock_passes_waiting_update.py`
 - `waiting_cursor_with_side_effect_starts_late.py`
+- `waiter_sees_named_locks_of_ended_holder.py`
 - `computed_sequence_position_repeats_values.py`
 - `simultaneous_serial_inserts_stall_with_small_cache.py`
 - `page_copy_fills_disk.py`
 - `deadlock_searches_stall_long_row_queue.py`
 - `polling_loop_never_sees_commit.py`
+- `replayed_block_fails_at_unrelated_query.py`
+- `sequence_key_makes_waiting_session_optimistic.py`
 - `serializable_retry_loses_during_lock_wait.py`
 - `remote_apply_fails_unrelated_transactions.py`, `setval_fails_unrelated_transactions.py`, `slot_creation_fails_unrelated_transactions.py`
 - `slot_creation_after_read_fails_its_block.py`

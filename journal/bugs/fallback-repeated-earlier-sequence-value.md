@@ -15,7 +15,7 @@ the function is one of its own.
 
 ## Fix
 
-A turn of an earlier statement counts too.
+In an interactive transaction, a turn of an earlier statement counts too.
 
 ## Cost
 

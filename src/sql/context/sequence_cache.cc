@@ -122,7 +122,9 @@ Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequenc
     if (context_.transaction != nullptr) context_.transaction->enforce_leaf_conflicts();
     TRY(preserve_order(log, parameters, state.range));
   } else if (!parameters.cache_size && caller == SequenceCaller::kExplicit &&
-             context_.row_waiter != nullptr && context_.row_waiter->has_row_lock()) {
+             context_.row_waiter != nullptr &&
+             (context_.row_waiter->has_row_lock() ||
+              (!context_.is_one_shot() && context_.row_waiter->get_turn_count() > 0))) {
     TRY(preserve_order(log, parameters, state.range));
   }
   std::optional<std::int64_t> value = TRY(log.repeat_value());

@@ -74,9 +74,8 @@ class RowWaiter {
   // Call before each further execution of the statement.
   void discard_requests();
   [[nodiscard]] bool has_requests() const { return !requests_.empty(); }
-  // Returns whether the execution has requested a kHeld or kConditional lock other than KEY SHARE,
-  // or an earlier statement has a turn.
-  [[nodiscard]] bool has_row_lock() const { return has_row_lock_ || !turns_.empty(); }
+  // Returns whether the execution has requested a kHeld or kConditional lock other than KEY SHARE.
+  [[nodiscard]] bool has_row_lock() const { return has_row_lock_; }
 
   // Runs execute, which is a statement of a routine. Inside a wait handler, then claims its rows.
   Result<void> run_nested_statement(absl::FunctionRef<Result<void>()> execute);
