@@ -5,6 +5,7 @@ The only row, of 100 kB, is overwritten 1,000 times in 60 s. --control kills no 
 import argparse
 import os
 import signal
+import statistics
 import subprocess
 import time
 
@@ -13,6 +14,8 @@ from harness import BugFound, run_reproduction, start_cluster
 UPDATE_COUNT = 1000
 UPDATE_INTERVAL_SECONDS = 0.06
 MAX_PAGE_STORE_MIB = 30
+SAMPLE_COUNT = 21
+SAMPLE_INTERVAL_SECONDS = 0.1
 
 
 def reproduce_bug(options: argparse.Namespace) -> None:
@@ -28,7 +31,12 @@ def reproduce_bug(options: argparse.Namespace) -> None:
             connections[index % 3].execute("UPDATE labels SET image = %s", [os.urandom(100_000)])
             time.sleep(max(0, start_time + index * UPDATE_INTERVAL_SECONDS - time.monotonic()))
         command = ["du", "-sm", cluster.data_directory / "storage-1" / "pages"]
-        size_mib = int(subprocess.run(command, capture_output=True).stdout.split()[0])
+        # At the end of a compaction, its input and its output briefly exist together.
+        sizes_mib = []
+        for _ in range(SAMPLE_COUNT):
+            sizes_mib.append(int(subprocess.run(command, capture_output=True).stdout.split()[0]))
+            time.sleep(SAMPLE_INTERVAL_SECONDS)
+        size_mib = statistics.median(sizes_mib)
         print(f"the page store has {size_mib} MiB")
         if size_mib > MAX_PAGE_STORE_MIB:
             raise BugFound(f"expected at most {MAX_PAGE_STORE_MIB} MiB of pages on storage-1, "
