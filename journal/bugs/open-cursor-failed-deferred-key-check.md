@@ -15,7 +15,8 @@ An unfinished query keeps the snapshot, so the check could not be repeated after
 
 ## Fix
 
-The commit closes the portals before the check, and `SET CONSTRAINTS` buffers them.
+The commit closes the portals before the check.
+Buffering them for `SET CONSTRAINTS` failed later fetches (`set_constraints_fails_next_fetch.py`), so that command can still get the `40001`.
 
 ## Cost
 

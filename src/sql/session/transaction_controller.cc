@@ -687,10 +687,7 @@ void TransactionController::detach_transaction() {
 Result<void> TransactionController::check_deferred_constraints(bool is_commit) {
   if (state_.execution.deferred_checks.get_added_count() == 0) return {};
   // An unfinished query would keep the check from being repeated after a wait.
-  if (context_.row_waiter != nullptr) {
-    if (is_commit) portals_.close_running_portals();
-    TRY(portals_.buffer_running_portals());
-  }
+  if (context_.row_waiter != nullptr && is_commit) portals_.close_running_portals();
   // In PostgreSQL, these checks have a snapshot of their own, as a further statement would.
   if (is_interactive() && get_options().is_read_committed && !renews_snapshot())
     TRY(renew_snapshot(StatementKind::kRead));
