@@ -78,6 +78,8 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 - The feed does not order `ADD COLUMN`, or a change of a replica identity or publication, after the open writes of the table.
 - `pg_dump` of a routine that 0.4.0 stored with `DEFAULT NULL` does not load. `restore --verify-only` accepts a time at which a page's redo does not apply.
 - A volatile function misses the commits before a `FETCH` if the cursor calls it only through a stable one.
+- A default `'{}'` of an array of a table's row type is refused, and a backup of 0.4.0 with one does not restore. Neither does a `CHECK` that needs an application role's `search_path`.
+- With waiting, a one-shot `UPDATE` skips values of a `CYCLE` sequence. Senders of notifications that take 1.2 s run serially.
 - Of two concurrent `force-restart` commands, one can wait 60 s. `cluster verify` took over 100 s on 4,096 nearly empty segments.
 
 ## From reading the code
@@ -130,6 +132,7 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 - Seed 855 of `--waits` fails in the page oracle. A replica with a gap relays the history of a peer that has rightly collected it behind a silent writer,
   and the oracle considers only the relaying replica's silence. The seed passes with that peer's.
 - `RepositoryFixture` has no epoch ids, so it accepts unverified history and would miss a false refusal. The simulator never exercises a foreign forced restart.
+- `FourLinkTest` lets no entry time out, and so never reaches the branch in which the writer gives up its epoch.
 - No seed reaches the spare sequence ranges, because their thresholds are not drawn.
 - No scripted test or seed detects these mutations: R6 "does not check the page store at a start", E2 "skips to another history" and
   "applies the entries of another history", and T2 "skips without raising the floor". Another check may mask each.
