@@ -2,7 +2,7 @@
 
 An inner block adds a column, assigns that field of a row variable, and fails. The outer block adds
 a column with another name and inserts the variable. That column gets the value of the undone one.
-PostgreSQL 15 stores NULL.
+Expected: NULL. PostgreSQL 15 rejects the assignment, because its variable does not gain the field.
 
 --control assigns NULL to the field.
 """
