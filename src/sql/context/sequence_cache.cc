@@ -94,14 +94,15 @@ Result<void> check_position(const SequenceSchema& sequence, const SequenceParame
 
 // A retry would read the same value, so this is not kSerializationFailure.
 Failure make_outdated_currval_error() {
-  Failure failure = make_error(
-      ErrorCode::kFeatureNotSupported,
-      "repositioning a sequence after currval or lastval has returned an outdated value is not "
-      "supported");
+  Failure failure = make_error(ErrorCode::kFeatureNotSupported,
+                               "repositioning a sequence after currval, lastval or a column "
+                               "default has returned an outdated value is not supported");
   failure.value()->detail =
       "A column default took that value from a cached range, and another session has reserved "
       "later values.";
-  failure.value()->hint = "Call nextval instead, as in setval(s, nextval(s) + n).";
+  failure.value()->hint =
+      "Call nextval instead, as in setval(s, nextval(s) + n). For a deliberate reset, run DISCARD "
+      "SEQUENCES first.";
   return failure;
 }
 
@@ -405,7 +406,10 @@ bool SequenceCache::may_derive_position(const TakenValue& taken, bool is_target,
   const bool is_read_in_transaction = is_in_transaction(taken.reading_statement_number);
   if (!is_target) return taken.may_be_outdated && is_last_read && is_read_in_transaction;
   if (!is_in_transaction(taken.statement_number)) {
-    return taken.may_be_outdated && (is_last_read || is_read_in_transaction);
+    // RETURNING can have shown the value. A constant beyond all ranges repeats nothing.
+    const bool follows_default =
+        moves_backward && taken.statement_number >= inspecting_statement_number_;
+    return taken.may_be_outdated && (is_last_read || is_read_in_transaction || follows_default);
   }
   // A row lock is optimistic, so a rival can take values where PostgreSQL would block it.
   return taken.may_be_outdated || moves_backward ||

@@ -1,7 +1,8 @@
-"""A client reserves a block of ids by setval(s, id + n), where id comes from a column default.
+"""A client reserves ids by setval(s, id + 1000), where id comes from a column default.
 
 The default takes its value from the connection's range, which another connection's has followed.
-The sequence therefore moves back, and repeats a value. In PostgreSQL 15 that id is the newest.
+The block from id + 1 therefore includes an id of that connection. In PostgreSQL 15, id is the
+newest. The position is beyond all ranges, like that of a deliberate advance.
 --control gives the sequence CACHE 1.
 """
 import argparse
@@ -18,14 +19,11 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         if options.control:
             importer.execute("ALTER SEQUENCE parcels_id_seq CACHE 1")
         importer.execute("INSERT INTO parcels SELECT FROM generate_series(1, 20)")
-        rival.execute(INSERT)
+        (rival_id,) = rival.execute(INSERT).fetchone()
         (last_id,) = importer.execute(INSERT).fetchone()
-        importer.execute(f"SELECT setval('parcels_id_seq', {last_id + 2})")
-        importer.execute("INSERT INTO parcels SELECT FROM generate_series(1, 20)")
-        duplicates = importer.execute(
-            "SELECT id FROM parcels GROUP BY id HAVING count(*) > 1").fetchall()
-    if duplicates:
-        raise BugFound(f"expected unique ids, got twice: {duplicates}")
+        importer.execute(f"SELECT setval('parcels_id_seq', {last_id + 1000})")
+    if last_id < rival_id <= last_id + 1000:
+        raise BugFound(f"expected 1000 unused ids after {last_id}, but {rival_id} is in use")
 
 
 run_reproduction(reproduce_bug)
