@@ -4,6 +4,7 @@
 
 #include "cli/repository/clock_step_index.h"
 #include "cli/repository/restore_source.h"
+#include "protocol/log_history.h"
 #include "tests/support/result_assertions.h"
 #include "tests/support/temporary_directory.h"
 
@@ -15,7 +16,16 @@ class RepositoryFixture : public testing::Test {
   static constexpr UnixTime kSecond = 1'000'000;
 
   RepositoryFixture() {
-    state_.last_headers.fill({.position = {1, 0}, .kind = EntryKind::kOpenMarker});
+    state_.last_headers.fill({.position = {1, 0},
+                              .kind = EntryKind::kOpenMarker,
+                              .low_water_mark = make_first_sequence(1)});
+  }
+
+  // As in an archive of release 0.2.0. Call before any entry is added.
+  void remove_epoch_ids() {
+    for (EntryHeader& header : state_.last_headers) {
+      header.low_water_mark = {};
+    }
   }
 
   void add_entry(Slot slot, UnixTime commit_time, const Snapshot& dependencies = {},
@@ -33,7 +43,8 @@ class RepositoryFixture : public testing::Test {
   void open_next_epoch(Slot slot) {
     EntryHeader& header = state_.last_headers.at(slot);
     header = {.position = {header.position.epoch + 1, header.position.index + 1},
-              .kind = EntryKind::kOpenMarker};
+              .kind = EntryKind::kOpenMarker,
+              .low_water_mark = header.low_water_mark};
     entries_.at(slot).push_back({.header = header});
   }
 
@@ -95,8 +106,7 @@ class RepositoryFixture : public testing::Test {
     return result ? "" : result.error()->message;
   }
 
-  // The epochs have no ids, so each pause between two commits could hide another history.
-  bool accepts_unverified_history_ = true;
+  bool accepts_unverified_history_ = false;
   TemporaryDirectory directory_;
   const Repository repository_{directory_.get_path()};
   ArchiveState state_{.volume = {.archive_id = 1, .cluster_id = "source", .segment_count = 1}};

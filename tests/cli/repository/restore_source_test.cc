@@ -65,6 +65,7 @@ TEST_F(RestoreSourceTest, AClockFarAheadDoesNotHideLaterCommits) {
 }
 
 TEST_F(RestoreSourceTest, RefusesEntriesOfTwoHistories) {
+  remove_epoch_ids();
   write_backup(10, /*is_full=*/true);
   add_entry(0, 20, {}, {{.page = PageId{1}, .base_version = 7}});
   add_entry(0, 21, {}, {{.page = PageId{1}, .base_version = 8}});
@@ -75,6 +76,7 @@ TEST_F(RestoreSourceTest, RefusesEntriesOfTwoHistories) {
 }
 
 TEST_F(RestoreSourceTest, RefusesAnIncrementalBackupOfAnotherHistory) {
+  remove_epoch_ids();
   add_entry(0, 5);
   write_log_file(10);
   const CopiedPage page{PageId{1}, encode(PageRevision{.version = 3, .origin = {0, 1}})};
@@ -87,6 +89,7 @@ TEST_F(RestoreSourceTest, RefusesAnIncrementalBackupOfAnotherHistory) {
 }
 
 TEST_F(RestoreSourceTest, BackupThatStartsBeforeADependencyHasOneHistory) {
+  remove_epoch_ids();
   add_entry(0, 6, {{0, 1}}, {{.page = PageId{1}, .base_version = 8}});
   write_log_file(10);
   write_backup(10, /*is_full=*/true);
@@ -147,7 +150,7 @@ TEST_F(RestoreSourceTest, DetectsIntactFilesUnderTheWrongName) {
 class RestartedLegacyClusterTest : public RepositoryFixture {
  protected:
   RestartedLegacyClusterTest() {
-    accepts_unverified_history_ = false;
+    remove_epoch_ids();
     state_.last_headers[0].position = {.epoch = 3, .index = 5};
     write_backup(10 * kSecond, /*is_full=*/true);
     add_entry(0, 8 * kSecond);
@@ -175,7 +178,7 @@ TEST_F(RestartedLegacyClusterTest, IncrementalBackupWithoutItsLogsNeedsTheOption
 }
 
 TEST_F(RestoreSourceTest, PauseInAFirstEpochWithoutIdNeedsTheOption) {
-  accepts_unverified_history_ = false;
+  remove_epoch_ids();
   write_backup(10 * kSecond, /*is_full=*/true);
   add_entry(0, 15 * kSecond);
   write_log_file(20 * kSecond);
@@ -184,6 +187,8 @@ TEST_F(RestoreSourceTest, PauseInAFirstEpochWithoutIdNeedsTheOption) {
 }
 
 TEST_F(RestoreSourceTest, RestartDuringAFullBackupWithoutEpochIdsNeedsTheOption) {
+  remove_epoch_ids();
+  accepts_unverified_history_ = true;
   write_backup(10 * kSecond, /*is_full=*/true, /*required=*/{{2}});
   open_next_epoch(0);
   add_entry(0, 8 * kSecond);

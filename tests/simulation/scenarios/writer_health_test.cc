@@ -97,6 +97,20 @@ TEST_F(FourLinkTest, WriterKeepsCommittingIfOneOfThemVotesWithAHungDisk) {
   EXPECT_FALSE(get_engine(kWriterC).has_ended(epoch));
 }
 
+TEST_F(FourLinkTest, WriterGivesUpItsEpochIfAnEntryGetsNoQuorum) {
+  const RuleId rule = drop<CopyLogReply>(kAnyNode, select_storage({2, 5}));
+  hang_disks(select_storage({0}));
+  const WriterEpoch epoch = get_engine(kWriterA).get_writer_epoch();
+  const TransactionRecord& transaction = start(kWriterA, plan_increment({kX}));
+  run_for(12s);
+  EXPECT_NE(transaction.outcome, Outcome::kCommitted);
+  // The marker that ends the epoch needs the copies too.
+  remove_rule(rule);
+  run_for(3s);
+  EXPECT_TRUE(get_engine(kWriterC).has_ended(epoch));
+  EXPECT_EQ(run(kWriterB, plan_increment({kX})), Outcome::kCommitted);
+}
+
 TEST_F(WriterHealthTest, RoundsThatWaitForAHungFourthDiskEndNoEpoch) {
   const WriterEpoch epoch = get_engine(kWriterA).get_writer_epoch();
   crash(select_storage({2, 5}));
