@@ -25,9 +25,8 @@ truncation leave an invalid one, and the replica then counts as lost. Each file 
 so that its first frame with records is checked in the same way. A file whose first two frames are both
 overwritten counts as a loss too.
 
-A disk that returns exactly an earlier state, or loses its whole newest WAL file, is rolled back and not
-damaged. No format can detect the first. A second durable file for each WAL file could show the second, at the cost of a directory sync
-before a commit; that was not built (`tests/known_issues/lost_newest_wal_files_hide_commit.py`).
+A disk that returns exactly an earlier state is rolled back and not damaged, which no format can detect. The loss of the whole
+newest WAL file is [detected since](lost-newest-wal-file-hides-commit.md).
 
 ## Cost
 

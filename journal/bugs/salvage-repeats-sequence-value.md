@@ -1,4 +1,4 @@
-# After a salvage, `nextval` repeats the id of a kept row (open)
+# After a salvage, `nextval` repeated the id of a kept row
 
 ## Found by
 
@@ -16,21 +16,25 @@ need not follow a commit that its client has seen on another writer. That holds 
 
 ## Fix
 
-None yet.
+A forced restart with fewer than three intact replicas of some log has a flag in its id. Each new session compares the last such id
+with one that is stored beside the counters. If they differ, one transaction advances every sequence and stores the id. It skips 2^25
+values, or 1/64 of those that remain for the sequence and for the integer columns whose defaults use it.
+
+This is a margin, and not a proof. A kept entry is about 1 s ahead of the lost reservations at most (S4). A `setval` in that second, or a short
+sequence that used over 1/64 of its remaining values in it, can still repeat a value. The manual says so.
 
 | Option | Result |
 |---|---|
 | A `sync_logs` round before every write | Emulated with `quorate.read_consistency = strong`: the script passes in 3 of 3 runs. Not made the default, because it adds a round trip to commits that need none, for a case that already loses acknowledged commits. The cost was not measured |
 | Cut the logs at a commit time, as [the archive does](admin-09-restore-repeats-sequence.md) | Rejected without code. A survivor cannot tell an idle log from one that it has missed, so it would erase everything since an idle writer's last commit |
 | Advance each sequence beyond its column | Rejected without code. The script's column is not linked to its sequence |
-| Advance each sequence by a margin after a salvage | Not built. A kept entry is at most 1 s ahead of the lost reservations (S4), so a margin can suffice for `bigint`, but not for a small or cycling sequence |
-
-The steps of a salvage now include a check of the sequences.
+| Give out only values below a limit that every writer has applied | Rejected without code. It is exact, but each raise of the limit waits for all writers, as a schema change does |
+| Advance the sequences after every forced restart | Rejected without code. The loss of a zone would leave gaps, although no commit is lost |
 
 ## Cost
 
-None.
+A salvage leaves a gap in every sequence. Each later connection reads one key.
 
 ## Test
 
-`tests/known_issues/salvage_repeats_sequence_value.py` is expected to fail.
+`tests/regressions/salvage_repeats_sequence_value.py`, `ForcedRestartPlanTest.RestartWithFewerThanThreeIntactReplicasOfALogIsASalvage`.

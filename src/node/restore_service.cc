@@ -47,7 +47,7 @@ struct EntryPatterns {
 };
 
 constexpr EntryPatterns kWalPatterns{
-    .files = R"(wal-[0-9a-f]{16}|log-\d{1,3}-(0|[1-9]\d*)|records-lost)",
+    .files = R"(wal-[0-9a-f]{16}|log-\d{1,3}-(0|[1-9]\d*)|records-lost|written-sequence)",
     .directories = R"(owner-[0-9a-f]{8}-\d+)"};
 constexpr EntryPatterns kPagePatterns{
     .files = R"(\d{6,}\.(log|sst|blob|dbtmp)(\.trash)?|(MANIFEST|OPTIONS)-\d+(\.dbtmp)?|)"

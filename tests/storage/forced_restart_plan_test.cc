@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "protocol/salvage_flag.h"
 #include "storage/salvage/forced_restart.h"
 
 namespace quorate {
@@ -42,6 +43,19 @@ TEST_F(ForcedRestartPlanTest, ReplicasMustHoldEveryTruncatedEntryBetweenThem) {
   const Result<ForcedRestartPlan> plan = plan_forced_restart(membership_, disks_, 1);
   ASSERT_FALSE(plan);
   EXPECT_THAT(plan.error()->message, testing::HasSubstr("no remaining replica of segment 0"));
+}
+
+TEST_F(ForcedRestartPlanTest, RestartWithFewerThanThreeIntactReplicasOfALogIsASalvage) {
+  for (std::uint8_t empty_count = 1; empty_count <= 4; ++empty_count) {
+    disks_.at(NodeId{empty_count}).logs.back().is_empty = true;
+    for (const std::uint32_t random_number : {0U, UINT32_MAX}) {
+      const Result<ForcedRestartPlan> plan = plan_forced_restart(
+          membership_, disks_, create_restart_id(/*secret_fingerprint=*/1, random_number));
+      ASSERT_TRUE(plan);
+      EXPECT_EQ(has_salvage_flag(plan->list.restarts.back().id), empty_count == 4);
+    }
+  }
+  EXPECT_FALSE(has_salvage_flag(create_restart_id(/*secret_fingerprint=*/0, UINT32_MAX)));
 }
 
 TEST_F(ForcedRestartPlanTest, SegmentWithThreeReplicasIsRefused) {

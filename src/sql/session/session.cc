@@ -3,6 +3,7 @@
 #include "base/prefetch.h"
 #include "base/raised_error.h"
 #include "sql/context/notification_listener.h"
+#include "sql/context/salvaged_sequences.h"
 #include "sql/replication/slot_session.h"
 #include "sql/session/database.h"
 #include "sql/session/extended_query.h"
@@ -49,6 +50,7 @@ Result<std::unique_ptr<Session>> Session::create(Database& database, ResultSink&
   auto state = std::make_unique<SessionState>(*database.state_, sink, options);
   // A client that comes from another writer must see its earlier commits.
   TRY(state->context.runner->synchronize());
+  TRY(advance_salvaged_sequences(*state->context.independent_runner, database.state_->catalogs));
   TRY(state->transactions.refresh_catalog());
   SessionContext& context = state->context;
   const std::vector<Error> warnings = TRY(

@@ -13,6 +13,8 @@ namespace {
 constexpr std::string_view kFilePrefix = "wal-";
 // Replaces the unreadable files, so that a crash after their removal does not hide the loss.
 constexpr std::string_view kGapMarkerName = "records-lost";
+// Holds a copy of the newest file's empty frame, so that the loss of that whole file is a gap.
+constexpr std::string_view kNewestFileRecordName = "written-sequence";
 // A file grows by this much beyond the frame that needs it. The following writes then change no
 // file system metadata, which about halves their latency (journal/decisions/wal-write-mode.md).
 constexpr std::size_t kExtensionBytes = std::size_t{256} << 10U;
@@ -26,6 +28,16 @@ void report_damage(const std::string& file_name, std::size_t offset) {
   spdlog::error("WAL file {} is damaged at offset {}", file_name, offset);
 }
 
+// Returns 0 if the record is unreadable or damaged. It holds no records, so that is no gap.
+Result<WriteAheadLog::FileSequence> read_newest_sequence(Disk& disk) {
+  Result<std::string> contents = disk.read_file(std::string(kNewestFileRecordName));
+  if (!contents && contents.error()->code == ErrorCode::kDataCorrupted) {
+    spdlog::warn("{}", contents.error()->message);
+    return 0;
+  }
+  return TRY(scan_wal_file(TRY(std::move(contents)))).file_sequence;
+}
+
 }  // namespace
 
 WriteAheadLog::Batch::Batch() : frame(kWalFrameHeaderBytes, '\0') {}
@@ -37,12 +49,14 @@ WriteAheadLog::WriteAheadLog(EventLoop& loop, Disk& disk, std::size_t file_bytes
       start_write_(loop, [this] { start_write(); }) {}
 
 bool WriteAheadLog::is_own_file(std::string_view name) {
-  return name.starts_with(kFilePrefix) || name == kGapMarkerName;
+  return name.starts_with(kFilePrefix) || name == kGapMarkerName || name == kNewestFileRecordName;
 }
 
 Result<void> WriteAheadLog::replay(RecordVisitor visit_records, GapVisitor visit_gap) {
   std::map<std::string, WalFileScan> scans;
+  FileSequence newest_sequence = 0;
   for (std::string& name : TRY(disk_.list_files())) {
+    if (name == kNewestFileRecordName) newest_sequence = TRY(read_newest_sequence(disk_));
     if (name == kGapMarkerName) gap_markers_.push_back(name);
     if (!name.starts_with(kFilePrefix)) continue;
     Result<std::string> read_result = disk_.read_file(name);
@@ -96,7 +110,16 @@ Result<void> WriteAheadLog::replay(RecordVisitor visit_records, GapVisitor visit
     spare_files_.erase(headless_file);
   }
   // An unreadable file may have been the last.
-  if (is_suspended() || !gap_markers_.empty()) visit_gap();
+  if (is_suspended() || !gap_markers_.empty()) {
+    visit_gap();
+  } else if (newest_sequence > last_sequence) {
+    PROBE("wal.lacked_newest_file");
+    spdlog::error("the newest WAL file is missing: expected file sequence {}, found {}",
+                  newest_sequence, last_sequence);
+    visit_gap();
+    // The unused sequence keeps the gap visible after the record is overwritten.
+    last_sequence = newest_sequence;
+  }
   // The last file may end in a torn frame, so it is never continued.
   start_file(last_sequence + 1);
   return {};
@@ -209,9 +232,12 @@ void WriteAheadLog::write_frame() {
       seal_wal_frame(frame, file_.sequence, file_.salt);
       return frame;
     };
-    write_data(file_.name, 0, make_empty_frame, [this] {
-      file_.size = kDiskBlockBytes;
-      write_frame();
+    // The record follows the file's creation, and precedes its first records.
+    write_data(file_.name, 0, make_empty_frame, [this, make_empty_frame] {
+      write_data(std::string(kNewestFileRecordName), 0, make_empty_frame, [this] {
+        file_.size = kDiskBlockBytes;
+        write_frame();
+      });
     });
   } else {
     write_data(

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "protocol/placement.h"
+#include "protocol/salvage_flag.h"
 
 namespace quorate {
 namespace {
@@ -16,7 +17,7 @@ constexpr Epoch kEpochMargin = 4096;
 struct PresentLog {
   std::size_t replica_count = 0;
   bool has_contents = false;
-  bool has_intact_replica = false;
+  std::size_t intact_replica_count = 0;
   Epoch promised_epoch = 0;
   // The one with the highest last position, and its node.
   LogSummary longest;
@@ -35,7 +36,7 @@ PresentLogs find_present_logs(const DiskSummaries& disks) {
       ++log.replica_count;
       // A damaged disk may still hold the start of the log.
       log.has_contents |= !replica.is_empty || replica.last.index > 0;
-      log.has_intact_replica |= !replica.is_empty;
+      if (!replica.is_empty) ++log.intact_replica_count;
       log.promised_epoch = std::max(log.promised_epoch, replica.promised_epoch);
       if (replica.last.index == 0) continue;
       log.base_index = std::min(replica.base.index, log.base_index.value_or(replica.base.index));
@@ -92,10 +93,17 @@ std::vector<NodeId> find_excluded_nodes(const Membership& membership, const Disk
 std::vector<Slot> find_damaged_logs(const PresentLogs& logs) {
   std::vector<Slot> slots;
   for (Slot slot = 0; slot < kSlotCount; ++slot) {
-    if (!logs.at(slot).has_intact_replica && logs.at(slot).promised_epoch > 0)
+    if (logs.at(slot).intact_replica_count == 0 && logs.at(slot).promised_epoch > 0)
       slots.push_back(slot);
   }
   return slots;
+}
+
+// Returns whether the intact replicas of some log can all have missed a chosen entry.
+bool may_lack_chosen_entries(const PresentLogs& logs) {
+  return std::ranges::any_of(logs, [](const PresentLog& log) {
+    return log.intact_replica_count + kQuorum <= kReplicaCount;
+  });
 }
 
 const std::string& get_name(const Membership& membership, NodeId node) {
@@ -293,7 +301,9 @@ Result<ForcedRestartPlan> plan_forced_restart(const Membership& membership,
                                               const ColdLogCheck& count_cold_entries) {
   ForcedRestartList list = find_longest_list(disks);
   revoke_unused_restart(list, disks);
-  ForcedRestart restart{.membership_version = membership.version, .id = id};
+  const PresentLogs logs = find_present_logs(disks);
+  ForcedRestart restart{.membership_version = membership.version,
+                        .id = assign_salvage_flag(id, may_lack_chosen_entries(logs))};
   LogPositions held = find_held_positions(disks);
   Epoch highest_epoch = std::ranges::max(held).epoch;
   for (const auto& [node, disk] : disks) {
@@ -303,7 +313,6 @@ Result<ForcedRestartPlan> plan_forced_restart(const Membership& membership,
     }
   }
   restart.boundary_epoch = highest_epoch + kEpochMargin;
-  const PresentLogs logs = find_present_logs(disks);
   std::ranges::transform(logs, restart.last_positions.begin(), [](const PresentLog& log) {
     return log.longest.last_closed_header.position;
   });

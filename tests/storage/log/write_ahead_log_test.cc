@@ -11,11 +11,17 @@
 namespace quorate {
 namespace {
 
+const std::string kNewestFileRecordName = "written-sequence";
+
 class MemoryDisk final : public Disk {
  public:
   explicit MemoryDisk(EventLoop& loop) : loop_(loop) {}
 
-  Result<std::vector<std::string>> list_files() override { return names; }
+  Result<std::vector<std::string>> list_files() override {
+    std::vector<std::string> all_names = names;
+    if (files.contains(kNewestFileRecordName)) all_names.push_back(kNewestFileRecordName);
+    return all_names;
+  }
   Result<std::string> read_file(const std::string& name) override {
     if (name == unreadable_name)
       return make_error(ErrorCode::kDataCorrupted, "cannot read {}", name);
@@ -32,7 +38,7 @@ class MemoryDisk final : public Disk {
 
   void write_durably(const std::string& name, std::uint64_t offset, std::string data,
                      Completion<void> completion) override {
-    if (!files.contains(name)) names.push_back(name);
+    if (!files.contains(name) && name != kNewestFileRecordName) names.push_back(name);
     if (remaining_write_count-- == 0) {
       files[name].resize(std::max(files[name].size(), offset + data.size()));
       for (std::size_t index = 0; index < data.size() / kDiskSectorBytes; ++index) {
@@ -58,7 +64,7 @@ class MemoryDisk final : public Disk {
     loop_.post([completion = std::move(completion)]() mutable { completion({}); });
   }
 
-  // In the order of creation.
+  // In the order of creation, without kNewestFileRecordName.
   std::vector<std::string> names;
   std::map<std::string, std::string> files;
   std::string unreadable_name;
@@ -241,12 +247,46 @@ TEST_F(WriteAheadLogTest, OverwrittenLastFileIsAGapUntilTheNextFrame) {
   EXPECT_EQ(replay_letters(), "abcdefj");
 }
 
+TEST_F(WriteAheadLogTest, MissingNewestFileIsAGapAlsoAfterAnInterruptedWrite) {
+  disk_.remove_file(std::string(disk_.names.back()), [](const Result<void>& /*result*/) {});
+  for (std::int64_t write_count = 0; write_count < 4; ++write_count) {
+    ASSERT_TRUE(replay_letters().starts_with("abcdef?")) << write_count;
+    disk_.remaining_write_count = write_count;
+    write_letters("j");
+  }
+  ASSERT_EQ(replay_letters(), "abcdef?");
+  write_letters("k");
+  EXPECT_EQ(replay_letters(), "abcdef?k");
+}
+
+TEST_F(WriteAheadLogTest, EarlierUseOfTheNewestFileIsAGap) {
+  const std::string name = disk_.names.front();
+  const std::string earlier_contents = disk_.files.at(name);
+  write_letters("j");
+  wal_->release_files_before(2);
+  write_letters("klm");
+  ASSERT_EQ(replay_letters(), "?defghijklm");
+  disk_.files.at(name) = earlier_contents;
+  EXPECT_EQ(replay_letters(), "abcdefghijkl?");
+}
+
+TEST_F(WriteAheadLogTest, LostRecordOfTheNewestFileIsNoGap) {
+  disk_.unreadable_name = kNewestFileRecordName;
+  EXPECT_EQ(replay_letters(), "abcdefghi");
+  disk_.unreadable_name.clear();
+  std::ranges::fill(disk_.files.at(kNewestFileRecordName), 'x');
+  EXPECT_EQ(replay_letters(), "abcdefghi");
+  disk_.files.erase(kNewestFileRecordName);
+  EXPECT_EQ(replay_letters(), "abcdefghi");
+}
+
 TEST_F(WriteAheadLogTest, TornWriteIsNoGap) {
   const auto initial_state = std::pair(disk_.names, disk_.files);
   const std::string records(5 * kDiskBlockBytes, 'j');
   for (const bool reuses_file : {false, true}) {
-    // The writes are the extension of the file, its empty frame, and the records.
-    for (std::int64_t write_count = 0; write_count < 3; ++write_count) {
+    // The writes are the extension of the file, its empty frame, the record of the newest file, and
+    // the records.
+    for (std::int64_t write_count = 0; write_count < 4; ++write_count) {
       for (unsigned sectors = 0; sectors < 7; ++sectors) {
         std::tie(disk_.names, disk_.files) = initial_state;
         ASSERT_EQ(replay_letters(), "abcdefghi");

@@ -1,9 +1,8 @@
-"""DUR3: beyond the fault limit, the loss of each node's newest WAL file is not reported.
+"""DUR3: beyond the fault limit, the loss of each node's newest WAL file was not reported.
 
 The nodes start a second WAL file, store a commit in it, and are killed before a checkpoint has it.
 That file is then deleted on all six disks. Expected: every row, or a refusal.
 --control deletes it on three disks.
-Depends on timing.
 """
 import argparse
 import os
