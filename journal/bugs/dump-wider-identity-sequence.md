@@ -1,4 +1,4 @@
-# A dump of an identity with a wider sequence did not load (partly open)
+# A dump of an identity with a wider sequence did not load
 
 ## Found by
 
@@ -6,25 +6,27 @@ A lead of an independent model tester.
 
 ## Symptom
 
-After `ALTER SEQUENCE ... AS bigint` on an `integer` identity, the output of `pg_dump` failed if a bound or the
-position exceeded `integer`. A logical backup restores.
+After `ALTER SEQUENCE ... AS bigint` on an `integer` identity, the output of `pg_dump` failed if a bound or the position
+exceeded `integer`. A logical backup restored.
 
 ## Cause
 
-`pg_dump` does not write the type of an identity sequence, also from PostgreSQL.
+`pg_dump` does not write the type of an identity sequence, also from PostgreSQL, nor a bound that is a limit of that
+type.
 
 ## Fix
 
-An identity with `SEQUENCE NAME`, which `pg_dump` always writes, gets a `bigint` sequence if a bound or the start
-needs one. If only the position does, the dump has no sign of it before the `setval`, which fails. Reporting the
-column's type in `pg_sequence` would make `pg_dump` write the bounds, but then PostgreSQL would refuse dumps that
-it loads today.
+An identity with `SEQUENCE NAME`, which `pg_dump` always writes, gets a `bigint` sequence if a bound or the start needs
+one. If only the position does, `pg_sequence` reports the column's type to a session with an empty `search_path`, so
+that `pg_dump` writes the bounds. Reporting it at every position was rejected: PostgreSQL would refuse dumps that it
+loads today.
 
 ## Cost
 
-None.
+In that state and under that path, `seqtypid` is not the type of the sequence. PostgreSQL loads neither form of that
+dump.
 
 ## Test
 
-`RestoreScriptTest.AcceptsAWiderIdentitySequenceAsPgDumpWritesIt`.
-`tests/known_issues/identity_beyond_column_type_fails_dump.py` is expected to fail.
+`RestoreScriptTest.AcceptsAWiderIdentitySequenceAsPgDumpWritesIt` and
+`tests/regressions/identity_beyond_column_type_fails_dump.py`.

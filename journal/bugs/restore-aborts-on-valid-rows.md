@@ -22,8 +22,7 @@ switch: hand-written scripts set it too, and `to_regprocedure` would then find e
 
 ## Cost
 
-One more setting. The output of `pg_dump` still fails for an unqualified `regprocedure` value, as it does in
-PostgreSQL.
+One more setting. The output of `pg_dump` got [its own fix](dump-loses-rows-with-regprocedure.md).
 
 ## Test
 

@@ -2,24 +2,31 @@
 
 ## Found by
 
-An independent model tester, script `row_literal_is_stored_with_wrong_type.py`.
+An independent model tester, with `row_literal_is_stored_with_wrong_type.py`.
 
 ## Symptom
 
-A default or `WHEN` condition with such a literal was accepted, but each use failed with `42704`, and so did its restore.
+A default or `WHEN` condition with such a literal was accepted, but each use failed with `42704`, and so did its
+restore.
 
 ## Cause
 
-Each stored literal gets a cast, and that of a row type was called `composite`. Only a cast that the user wrote was checked.
+Each stored literal gets a cast, and that of a row type was called `composite`.
 
 ## Fix
 
-The definition fails with `0A000`, as it does with an explicit cast.
+The first fix refused the definition with `0A000`. That also refused the default `'{}'` of an array parameter, and old
+backups still failed.
+
+Now the literal is stored without a cast, because the routine's parameter gives its type. The old cast is ignored in
+stored SQL, and omitted from restores and dumps. A change of the table's columns that would break a parameter's default
+is refused, as for other expressions.
 
 ## Cost
 
-None. An existing definition stays broken until it is written with `ROW(...)`. A search of `pg_dump --schema-only` for `::composite` finds it.
+Such a change needs the routine to be dropped first.
 
 ## Test
 
-The script in `tests/regressions`.
+`tests/regressions/row_literal_is_stored_with_wrong_type.py`, `tests/sql/scripts/row_type_literals.sql` and
+`RestoreScriptTest.RemovesTheCastThatAnEarlierReleaseGaveToARowLiteral`.

@@ -141,6 +141,11 @@ Result<Value> convert_padded_string(std::string_view text, const Call& call) {
   return parse_text({get_target(call)}, trim_padding(text), call.context);
 }
 
+// Returns the regproc or regprocedure argument of call as the session writes it.
+std::string format_routine(std::string_view value, const Call& call) {
+  return format_value(get_source(call), Value::from_string(value), call.context);
+}
+
 std::optional<Conversion> find_string_conversion(TypeId source, TypeId target) {
   const auto is_text_type = [](TypeId type) {
     return type == kText || type == kVarchar || type == kBpchar;
@@ -154,8 +159,9 @@ std::optional<Conversion> find_string_conversion(TypeId source, TypeId target) {
     return make_text_conversion(source, target, kAssignment);
   }
   if (source == kRegprocedure && target == kRegproc) {
-    return Conversion{kImplicit, adapt([](std::string_view signature) {
-                        return std::string(signature.substr(0, signature.find('(')));
+    return Conversion{kImplicit, adapt([](std::string_view value, const Call& call) {
+                        const std::string signature = format_routine(value, call);
+                        return signature.substr(0, signature.find('('));
                       })};
   }
   if (!is_text_type(target)) return std::nullopt;
@@ -285,13 +291,16 @@ std::optional<Conversion> find_bit_conversion(TypeId source, TypeId target) {
 Result<std::int64_t> convert_routine_to_oid(std::string_view name, const Call& call) {
   if (call.context.object_names == nullptr)
     return make_error(ErrorCode::kFeatureNotSupported, R"(function "{}" needs a catalog)", name);
-  return TRY(call.context.object_names->resolve_oid(get_source(call), name));
+  return TRY(call.context.object_names->resolve_oid(get_source(call), format_routine(name, call)));
 }
 
 std::string convert_oid_to_routine(std::int64_t oid, const Call& call) {
   std::optional<std::string> name;
-  if (call.context.object_names != nullptr)
-    name = call.context.object_names->find_name(get_target(call), static_cast<std::uint32_t>(oid));
+  if (ObjectNameResolver* const names = call.context.object_names) {
+    const auto id = static_cast<std::uint32_t>(oid);
+    name = get_target(call) == kRegproc ? names->find_name(kRegproc, id)
+                                        : names->find_stored_signature(id);
+  }
   return name.value_or(oid == 0 ? "-" : std::to_string(oid));
 }
 

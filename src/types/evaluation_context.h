@@ -31,6 +31,15 @@ class ObjectNameResolver {
   virtual Result<std::uint32_t> resolve_oid(TypeId type, std::string_view name) = 0;
   virtual std::optional<std::string> find_name(TypeId type, std::uint32_t oid) = 0;
 
+  // A regprocedure value holds a signature that does not depend on the session's search_path.
+  virtual std::optional<std::string> find_stored_signature(std::uint32_t oid) {
+    return find_name(TypeId::kRegprocedure, oid);
+  }
+  // Returns such a signature as the session must write it.
+  virtual std::string format_stored_signature(std::string_view signature) {
+    return std::string(signature);
+  }
+
   // Returns the values of an enumerated type in their order.
   virtual std::span<const std::string> list_enum_values(TypeId type) = 0;
 

@@ -39,7 +39,11 @@ Result<Value> parse_function_signature(std::string_view text, const EvaluationCo
   }
   const std::uint32_t oid = TRY(context.object_names->resolve_oid(kRegprocedure, text));
   return Value::from_string(
-      context.object_names->find_name(kRegprocedure, oid).value_or(std::string(text)));
+      context.object_names->find_stored_signature(oid).value_or(std::string(text)));
+}
+
+std::string format_signature(std::string_view signature, ObjectNameResolver* names) {
+  return names == nullptr ? std::string(signature) : names->format_stored_signature(signature);
 }
 
 constexpr char kJsonbWireVersion = 1;
@@ -210,6 +214,9 @@ Result<void> append_text(TypeId type, const Value& value, const EvaluationContex
     case kRegnamespace:
       append_object_name(type, static_cast<std::uint32_t>(value.get_integer()), context, output);
       break;
+    case kRegprocedure:
+      output += format_signature(value.get_string(), context.object_names);
+      break;
     case kFloat4:
     case kFloat8:
       append_float(type, value.get_float(), context.extra_float_digits, output);
@@ -276,6 +283,8 @@ void append_binary(TypeId type, const Value& value, std::string& output,
     append_binary_record(RecordView(value), output, names);
   } else if (is_array_type(type)) {
     append_binary_array(type, value, output, names);
+  } else if (type == kRegprocedure) {
+    output += format_signature(value.get_string(), names);
   } else {
     if (type == kJsonb) output += kJsonbWireVersion;
     output += get_text(type, value);

@@ -1,8 +1,7 @@
 """SCH26, BAK11: a literal of a table's row type is stored as '...'::composite.
 
 A parameter's default, a column's default and a trigger's WHEN accept such a literal. Each use then
-fails with 42704, and a logical restore exits with 1. Expected: the result of PostgreSQL 15, or
-0A000 at the definition, as for an explicit cast to that type.
+fails with 42704, and a logical restore exits with 1. Expected: the result of PostgreSQL 15.
 
 --control writes ROW(...) in place of the literal.
 """
@@ -33,10 +32,7 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         connection.execute(SCHEMA)
         value = "ROW(1, 'north')" if options.control else "'(1,north)'"
         for definition, statement in CASES:
-            try:
-                connection.execute(definition.format(value))
-            except psycopg.errors.FeatureNotSupported:
-                continue
+            connection.execute(definition.format(value))
             try:
                 connection.execute(statement)
             except psycopg.Error as error:

@@ -4,6 +4,7 @@
 #include <array>
 #include <atomic>
 #include <mutex>
+#include <set>
 
 #include "cli/client/maintenance_session.h"
 #include "cli/client/parallel.h"
@@ -135,17 +136,37 @@ bool is_rejection(const Error& error) {
   return !sqlstate.starts_with("08") && !sqlstate.starts_with("57");
 }
 
+// Returns a statement that sets the search_path and TimeZone that are stored for the role role_id,
+// or else for all roles.
+std::string format_stored_settings(std::string_view role_id) {
+  return fmt::format(
+      "SELECT set_config(name, substr(item, length(name) + 2), false) FROM (SELECT item, "
+      "split_part(item, '=', 1) AS name FROM pg_catalog.pg_db_role_setting, unnest(setconfig) item "
+      "WHERE setrole IN (0, {}) ORDER BY setrole, setdatabase) items "
+      "WHERE lower(name) IN ('search_path', 'timezone')",
+      role_id);
+}
+
+// Gives connection the search_path and TimeZone of a role's sessions, and returns their values.
+Result<client::Rows> apply_role_settings(client::Connection& connection, std::string_view role_id,
+                                         std::string_view quoted_name) {
+  TRY(apply_maintenance_settings(connection));
+  TRY(client::execute_with_retries(connection, R"(SET search_path = "$user", public)"));
+  TRY(client::execute_with_retries(connection, format_stored_settings(role_id)));
+  TRY(client::execute_with_retries(
+      connection, fmt::format(R"(SELECT set_config('search_path', )"
+                              R"(replace(current_setting('search_path'), '"$user"', {}), false))",
+                              quote_literal(quoted_name))));
+  return client::execute_with_retries(connection,
+                                      "SELECT current_schemas(false), current_setting('TimeZone')");
+}
+
 // A CHECK constraint can depend on search_path and TimeZone, and the backup does not say with which
 // values it held. Tries the defaults, then those of the database, then those of the superuser.
 Result<void> execute_validation(client::Connection& connection, const BackupStep& step) {
-  constexpr std::array kStoredSettings = {
-      "SELECT set_config(name, substr(item, length(name) + 2), false) FROM (SELECT item, "
-      "split_part(item, '=', 1) AS name FROM pg_catalog.pg_db_role_setting, unnest(setconfig) item "
-      "WHERE setrole = 0 ORDER BY setdatabase) items WHERE lower(name) IN ('search_path', "
-      "'timezone')",
-      "RESET search_path; RESET TimeZone"};
   Result<void> result = execute_step(connection, step);
-  for (const char* const settings_sql : kStoredSettings) {
+  for (const std::string& settings_sql :
+       {format_stored_settings("0"), std::string("RESET search_path; RESET TimeZone")}) {
     if (result || !is_rejection(result.error())) break;
     TRY(client::execute_with_retries(connection, settings_sql));
     Result<void> repetition = execute_step(connection, step);
@@ -231,6 +252,31 @@ class RestoreJob {
     return {};
   }
 
+  // Repeats the rejected validations with the settings of each role, and reports the remaining
+  // ones. The roles must have been restored.
+  Result<void> finish_validations() {
+    if (rejected_validations_.empty()) return {};
+    client::Connection& connection = connections_.front();
+    std::set<client::Rows> tried_settings;
+    for (const client::Row& role : TRY(client::execute_with_retries(
+             connection,
+             "SELECT oid, quote_ident(rolname) FROM pg_catalog.pg_roles "
+             "WHERE rolname <> current_user ORDER BY oid"))) {
+      const Result<client::Rows> settings = apply_role_settings(connection, role.at(0), role.at(1));
+      if (!settings && !is_rejection(settings.error())) return Failure(settings.error());
+      if (!settings || !tried_settings.insert(*settings).second) continue;
+      for (auto& [step, outcome] : rejected_validations_) {
+        if (outcome) continue;
+        Result<void> repetition = execute_step(connection, step);
+        if (repetition || !is_rejection(repetition.error())) outcome = std::move(repetition);
+      }
+    }
+    for (const auto& [step, outcome] : rejected_validations_) {
+      TRY(report_failure(step, outcome));
+    }
+    return {};
+  }
+
   [[nodiscard]] std::size_t get_rejection_count() const { return rejection_count_; }
 
  private:
@@ -257,18 +303,27 @@ class RestoreJob {
     return {};
   }
 
+  // Fails if the restore cannot continue after outcome.
+  Result<void> report_failure(const BackupStep& step, const Result<void>& outcome) {
+    if (outcome) return {};
+    const std::string message = fmt::format("{} failed with {}", describe_step(step),
+                                            client::describe_error(outcome.error()));
+    if (step.statement.empty() || !is_rejection(outcome.error())) {
+      return make_error(outcome.error()->code,
+                        "{}; the database is incomplete, restore into a new one", message);
+    }
+    ++rejection_count_;
+    progress_.print_line(message);
+    return {};
+  }
+
   Result<void> record_outcome(const RestoreStage& stage, const BackupStep& step,
                               const Result<void>& outcome) {
     const std::scoped_lock lock(mutex_);
-    if (!outcome) {
-      const std::string message = fmt::format("{} failed with {}", describe_step(step),
-                                              client::describe_error(outcome.error()));
-      if (step.statement.empty() || !is_rejection(outcome.error())) {
-        return make_error(outcome.error()->code,
-                          "{}; the database is incomplete, restore into a new one", message);
-      }
-      ++rejection_count_;
-      progress_.print_line(message);
+    if (!outcome && is_validation_stage(stage.name) && is_rejection(outcome.error())) {
+      rejected_validations_.emplace_back(step, outcome);
+    } else {
+      TRY(report_failure(step, outcome));
     }
     progress_.print_line_if_due(
         fmt::format("{}: {} of {} steps", stage.name, ++finished_step_count_, stage.step_count));
@@ -285,6 +340,7 @@ class RestoreJob {
   ProgressPrinter& progress_;
   std::size_t finished_step_count_ = 0;
   std::size_t rejection_count_ = 0;
+  std::vector<std::pair<BackupStep, Result<void>>> rejected_validations_;
 };
 
 }  // namespace
@@ -301,6 +357,7 @@ Result<void> restore_backup(const BackupReader& reader, const RestorePlan& plan,
     // A validation can need the stored settings, which only a new session has.
     if (stage.name == "settings") TRY(job.connect(dsns));
   }
+  TRY(job.finish_validations());
   if (job.get_rejection_count() > 0) {
     return make_error(ErrorCode::kObjectNotInPrerequisiteState,
                       "all {} rows were restored, but {} of the statements failed", plan.row_count,

@@ -346,7 +346,11 @@ Result<Expression> bind_between(const Clause& clause, std::span<const ast::Expre
     const Row& other = is_subject_row ? bound.value : bound.subject;
     if (!is_record_type(other[0].type.id) || (row.size() == 1 && row[0].type == other[0].type))
       return bound;
-    row = {make_anonymous_record(clause.state, std::move(row))};
+    Expression record = make_anonymous_record(clause.state, row);
+    if (row.size() != 1 || !is_record_type(row[0].type.id) ||
+        check_record_comparison(clause.state, record.type, other[0].type)) {
+      row = {std::move(record)};
+    }
     return bound;
   };
   const Bound lower = TRY(bind_bound(operands[1]));

@@ -400,6 +400,11 @@ Result<Expression> bind_expression(const Clause& clause, const ast::Expression& 
   const StatementState::NestingGuard guard(clause.state, 1);
   TRY(guard.check_depth());
   TRY(clause.state.check_for_interrupt());
+  const StatementContext& context = clause.state.context;
+  if (is_legacy_row_literal(*context.catalog, expression) &&
+      (context.is_binding_stored_sql || context.is_restoring())) {
+    return bind_expression(clause, expression.operands[0]);
+  }
   Result<Expression> result = std::visit(ExpressionBinder(clause, expression), expression.node);
   if (result) result->position = expression.position;
   return locate_error(expression.position, std::move(result));

@@ -124,6 +124,13 @@ Result<Type> resolve_type_name(const StatementContext& context, const ast::TypeN
   return make_error(ErrorCode::kSyntaxError, R"(type "{}" takes no modifier)", name.name);
 }
 
+bool is_legacy_row_literal(const Catalog& catalog, const ast::Expression& expression) {
+  const auto* cast = std::get_if<ast::Cast>(&expression.node);
+  return cast != nullptr && cast->type.schema.empty() && cast->type.name == "composite" &&
+         std::holds_alternative<ast::Literal>(expression.operands[0].node) &&
+         catalog.find_type_schema("", cast->type.name) == nullptr;
+}
+
 Result<plan::Expression> bind_row_expression(const ast::Expression& expression,
                                              StatementContext& context, const TableSchema* table,
                                              Type type, std::string_view clause_name,

@@ -29,6 +29,10 @@ Result<Plan> bind_statement(const ast::Query& query, StatementContext& context,
 // Resolves a built-in or enumerated type.
 Result<Type> resolve_type_name(const StatementContext& context, const ast::TypeName& name);
 
+// Releases up to 0.4.0 stored a literal of a table's row type with a cast to "composite", which is
+// no type. Returns whether expression is such a cast.
+[[nodiscard]] bool is_legacy_row_literal(const Catalog& catalog, const ast::Expression& expression);
+
 // See RowExpression::create. Column i of table is slot i.
 Result<plan::Expression> bind_row_expression(const ast::Expression& expression,
                                              StatementContext& context, const TableSchema* table,

@@ -223,6 +223,24 @@ Result<Value> check_domain(const Call& call) {
   return call.arguments[0];
 }
 
+// Releases up to 0.4.0 truncated the elements of a literal that was cast to an array of a domain.
+// Returns whether expression is a literal that only their stored definitions can have.
+bool is_legacy_overlong_literal(const StatementState& state, const Expression& expression,
+                                Type domain, CastContext cast_context) {
+  const StatementContext& context = state.context;
+  const auto* constant = expression.get_if<plan::Constant>();
+  const bool is_definition = state.trace != nullptr || state.get_view() != nullptr;
+  const bool is_stored = context.is_binding_stored_sql ||
+                         (is_definition && (context.is_restoring() || context.is_loading_dump()));
+  if (!is_stored || constant == nullptr || constant->value.is_null() ||
+      expression.type.id != TypeId::kUnknown || cast_context != CastContext::kExplicit) {
+    return false;
+  }
+  const Result<Value> value =
+      parse_text(domain.get_base_type(), constant->value.get_string(), context.evaluation);
+  return !value && value.error()->code == ErrorCode::kStringDataRightTruncation;
+}
+
 // PostgreSQL reads an untyped parameter, and the elements in the text of an array, with the input
 // function of the domain. That knows the fields of an interval, and never truncates a string.
 Result<Expression> coerce_to_base_type(StatementState& state, Expression expression, Type domain,
@@ -236,7 +254,8 @@ Result<Expression> coerce_to_base_type(StatementState& state, Expression express
       inferred = domain.get_base_type();
   } else if (domain.typmod != kNoTypmod && find_element_domain(state, domain) &&
              (source == TypeId::kUnknown ||
-              get_type_info(source).category == TypeCategory::kString)) {
+              get_type_info(source).category == TypeCategory::kString) &&
+             !is_legacy_overlong_literal(state, expression, domain, cast_context)) {
     const int position = expression.position;
     return locate_error(position, apply_cast(state, std::move(expression), domain, cast_context));
   }

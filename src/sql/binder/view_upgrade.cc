@@ -137,6 +137,18 @@ std::string cast_columns(std::string_view sql, std::span<const ResultColumn> col
                      quote_identifier(view.name), fmt::join(names, ", "));
 }
 
+// Returns whether the result of sql, which trace describes, can contain the type of an expression.
+bool may_report_type(const Catalog& catalog, const std::string& sql, const BindingTrace& trace) {
+  const auto has_any_type = [](const RoutineParameter& parameter) {
+    return is_polymorphic_type(parameter.type.id) || parameter.type.id == TypeId::kRecord;
+  };
+  return absl::StrContains(absl::AsciiStrToLower(sql), "pg_typeof") ||
+         std::ranges::any_of(trace.named_objects, [&](ObjectId id) {
+           const auto* routine = catalog.find_object<RoutineSchema>(id);
+           return routine != nullptr && std::ranges::any_of(routine->parameters, has_any_type);
+         });
+}
+
 // Qualifies the relations of the schema public that view depends on, and that system tables of a
 // later release hide.
 std::string qualify_hidden_relations(StatementContext& context, const ViewSchema& view) {
@@ -233,10 +245,16 @@ bool needs_old_syntax_version(StatementContext& context, const ViewSchema& view)
   const StoredSqlScope scope(context);
   ViewSchema current_view = view;
   current_view.syntax_version = kCurrentSyntaxVersion;
+  const std::string sql = upgrade_view_sql(context, view);
   BindingTrace trace;
-  const Result<std::vector<ResultColumn>> columns =
-      bind_columns(context, upgrade_view_sql(context, view), current_view, trace);
-  return !columns || trace.has_version_dependent_value || !has_stored_types(*columns, view);
+  const Result<std::vector<ResultColumn>> columns = bind_columns(context, sql, current_view, trace);
+  if (!columns || trace.has_version_dependent_value || !has_stored_types(*columns, view))
+    return true;
+  // Only the type of a function's whole row differs. It can select another overload.
+  BindingTrace old_trace;
+  return !bind_columns(context, sql, view, old_trace) ||
+         old_trace.named_objects != trace.named_objects ||
+         may_report_type(*context.catalog, sql, trace);
 }
 
 bool may_read_system_table(const ViewSchema& view) {

@@ -4,7 +4,7 @@
 
 namespace quorate {
 
-// Adds pg_sequences.
+// Adds pg_sequence and pg_sequences.
 void add_sequences_view(SystemObjects& objects);
 
 }  // namespace quorate

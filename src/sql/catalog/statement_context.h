@@ -110,6 +110,9 @@ class StatementContext {
 
   // Returns the setting quorate.restore_mode: the statements are stored SQL from a logical backup.
   [[nodiscard]] virtual bool is_restoring() const { return false; }
+  // Returns whether search_path is empty and check_function_bodies is off, as pg_dump's output
+  // sets them.
+  [[nodiscard]] virtual bool is_loading_dump() const { return false; }
 
   // Returns the namespaces of the setting search_path that exist and that the role may use.
   [[nodiscard]] virtual SearchPath get_session_search_path() const { return {kPublicNamespaceId}; }

@@ -36,7 +36,7 @@ Result<std::uint32_t> CatalogNameResolver::resolve_oid(TypeId type, std::string_
   if (type == TypeId::kRegproc || type == TypeId::kRegprocedure) {
     // A stored name can outlive its routine, and a restore can load it before that routine.
     const Result<std::uint32_t> oid = resolve_routine_text(context_, name);
-    return context_.is_restoring() ? oid.value_or(0) : oid;
+    return context_.is_restoring() || context_.is_loading_dump() ? oid.value_or(0) : oid;
   }
   const Catalog& catalog = *context_.catalog;
   const SearchPath search_path = context_.get_search_path();
@@ -70,6 +70,21 @@ std::optional<std::string> CatalogNameResolver::find_name(TypeId type, std::uint
   const std::optional<RelationEntry> entry = find_relation_entry(*context_.catalog, oid);
   if (!entry) return std::nullopt;
   return format_visible_relation(context_, *entry);
+}
+
+std::optional<std::string> CatalogNameResolver::find_stored_signature(std::uint32_t oid) {
+  const StoredSqlScope scope(context_);
+  return find_name(TypeId::kRegprocedure, oid);
+}
+
+std::string CatalogNameResolver::format_stored_signature(std::string_view signature) {
+  if (std::ranges::equal(context_.get_search_path(), kStoredSearchPath))
+    return std::string(signature);
+  const std::uint32_t oid = [&] {
+    const StoredSqlScope scope(context_);
+    return resolve_routine_text(context_, signature).value_or(0);
+  }();
+  return find_name(TypeId::kRegprocedure, oid).value_or(std::string(signature));
 }
 
 std::span<const std::string> CatalogNameResolver::list_enum_values(TypeId type) {

@@ -17,6 +17,8 @@ class CatalogNameResolver final : public ObjectNameResolver {
 
   Result<std::uint32_t> resolve_oid(TypeId type, std::string_view name) override;
   std::optional<std::string> find_name(TypeId type, std::uint32_t oid) override;
+  std::optional<std::string> find_stored_signature(std::uint32_t oid) override;
+  std::string format_stored_signature(std::string_view signature) override;
   std::span<const std::string> list_enum_values(TypeId type) override;
   Result<std::vector<RecordField>> list_fields(TypeId type) override;
   Result<void> check_domain(TypeId domain, const Value& value) override {

@@ -7,6 +7,7 @@
 #include "sql/context/parallel_tasks.h"
 #include "sql/context/temporary_objects.h"
 #include "sql/plan/privileges.h"
+#include "types/formats/integer_format.h"
 
 namespace quorate {
 namespace {
@@ -104,6 +105,12 @@ MemoryLimits SessionContext::get_memory_limits(MemoryUse use) const {
           .temporary_storage = shared.temporary_storage,
           .max_file_bytes = values.max_temporary_file_bytes,
           .pool = &shared.writer.memory_pool};
+}
+
+bool SessionContext::is_loading_dump() const {
+  if (!get_explicit_search_path().empty()) return false;
+  const Result<SettingValue> setting = settings.get_setting("check_function_bodies");
+  return setting && !parse_bool(setting->value).value_or(true);
 }
 
 SearchPath SessionContext::resolve_search_path() const {

@@ -79,6 +79,7 @@ class SessionContext final : public StatementContext, private RoleSwitch {
   UniqueId generate_unique_id() override;
   [[nodiscard]] MemoryLimits get_memory_limits(MemoryUse use) const override;
   [[nodiscard]] bool is_restoring() const override { return settings.get_values().is_restoring; }
+  [[nodiscard]] bool is_loading_dump() const override;
   [[nodiscard]] SearchPath get_session_search_path() const override {
     if (settings.get_values().has_default_search_path && catalog->has_only_public_namespace())
         [[likely]] {

@@ -44,10 +44,10 @@ Result<Type> resolve_parameter_type(const StatementContext& context,
   return type.is_domain() ? type : Type{type.id};
 }
 
-// pg_dump casts a NULL default to the type of its parameter, and stored SQL cannot name a
+// pg_dump casts a literal default to the type of its parameter, and stored SQL cannot name a
 // polymorphic type or the row type of a table.
-ast::Expression remove_null_cast(const StatementContext& context, const ast::Expression& expression,
-                                 Type type) {
+ast::Expression remove_literal_cast(const StatementContext& context,
+                                    const ast::Expression& expression, Type type) {
   const auto* cast = std::get_if<ast::Cast>(&expression.node);
   if (cast == nullptr ||
       (!is_polymorphic_type(type.id) && check_not_row_type(*context.catalog, type.id))) {
@@ -55,7 +55,9 @@ ast::Expression remove_null_cast(const StatementContext& context, const ast::Exp
   }
   const auto* literal = std::get_if<ast::Literal>(&expression.operands.front().node);
   const bool is_redundant =
-      literal != nullptr && literal->kind == ast::Literal::Kind::kNull &&
+      literal != nullptr &&
+      (literal->kind == ast::Literal::Kind::kNull ||
+       (literal->kind == ast::Literal::Kind::kString && !is_polymorphic_type(type.id))) &&
       resolve_parameter_type(context, {.name = cast->type}).value_or(Type()) == type;
   return is_redundant ? expression.operands.front() : expression;
 }
@@ -70,7 +72,7 @@ Result<void> add_parameter(StatementContext& context, const ast::CreateRoutine::
       return make_definition_error("only an input parameter can have a default");
     parameter.default_sql =
         TRY(format_default(context, is_polymorphic_type(type) ? Type() : parameter.type,
-                           remove_null_cast(context, *syntax.default_value, parameter.type)));
+                           remove_literal_cast(context, *syntax.default_value, parameter.type)));
     // Unlike a column, a parameter without a default is a required one.
     if (parameter.default_sql.empty()) parameter.default_sql = "NULL";
   }
@@ -89,11 +91,10 @@ Result<void> add_parameter(StatementContext& context, const ast::CreateRoutine::
     if (!routine.takes_argument(parameter)) continue;
     if (earlier.mode == ParameterMode::kVariadic)
       return make_definition_error("a VARIADIC parameter must be the last");
-    if (!earlier.default_sql.empty() && !syntax.default_value) {
-      if (!context.is_restoring() || !parameter.is_input())
-        return make_definition_error("each parameter after one with a default needs a default too");
-      // Release 0.4.0 discarded DEFAULT NULL, which is the only way to such a signature.
-      parameter.default_sql = "NULL";
+    // Release 0.4.0 discarded DEFAULT NULL, and so stored such signatures.
+    if (!earlier.default_sql.empty() && !syntax.default_value &&
+        !(parameter.is_input() && (context.is_restoring() || context.is_loading_dump()))) {
+      return make_definition_error("each parameter after one with a default needs a default too");
     }
   }
   routine.parameters.push_back(std::move(parameter));

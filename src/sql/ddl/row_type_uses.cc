@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "sql/binder/binder.h"
+#include "sql/catalog/object_names.h"
 #include "sql/catalog/partitions.h"
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/views.h"
@@ -43,6 +45,17 @@ Result<bool> keeps_fields(CatalogEditor& editor, const Catalog& old_catalog,
   return !old_trace || (trace && trace->used_fields == old_trace->used_fields);
 }
 
+Failure make_broken_expression_error(std::string_view part_name, std::string_view owner_name,
+                                     std::string_view sql) {
+  return Failure(
+      Error({.code = ErrorCode::kFeatureNotSupported,
+             .message = fmt::format(
+                 R"(a change that breaks the expression of "{}" in "{}" is not supported)",
+                 part_name, owner_name),
+             .detail = fmt::format("The expression is {}.", sql),
+             .hint = "Drop it, make the change and define it again, in one transaction."}));
+}
+
 Result<void> check_expressions(CatalogEditor& editor, const Catalog& old_catalog,
                                const std::set<ObjectId>& routine_ids) {
   const auto list_calls = [&](const Catalog& catalog) -> Result<std::vector<Dependency>> {
@@ -65,13 +78,24 @@ Result<void> check_expressions(CatalogEditor& editor, const Catalog& old_catalog
         }))) {
       continue;
     }
-    return Failure(
-        Error({.code = ErrorCode::kFeatureNotSupported,
-               .message = fmt::format(
-                   R"(a change that breaks the expression of "{}" in "{}" is not supported)",
-                   call.part_name, get_object_name(*call.owner)),
-               .detail = fmt::format("The expression is {}.", call.sql),
-               .hint = "Drop it, make the change and define it again, in one transaction."}));
+    return make_broken_expression_error(call.part_name, get_object_name(*call.owner), call.sql);
+  }
+  return {};
+}
+
+// The literal or ROW in the default of a parameter needs a value for each column of its row type.
+Result<void> check_parameter_defaults(CatalogEditor& editor, const Catalog& old_catalog,
+                                      const RoutineSchema& routine) {
+  for (const RoutineParameter& parameter : routine.parameters) {
+    if (parameter.default_sql.empty() || check_not_row_type(old_catalog, parameter.type.id))
+      continue;
+    const auto trace_default = [&](bool /*is_old*/) -> Result<BindingTrace> {
+      TRY(bind_stored_expression(parameter.default_sql, editor.get_context(), nullptr,
+                                 parameter.type, "DEFAULT expressions"));
+      return BindingTrace();
+    };
+    if (!TRY(keeps_fields(editor, old_catalog, trace_default)))
+      return make_broken_expression_error(parameter.name, routine.name, parameter.default_sql);
   }
   return {};
 }
@@ -115,6 +139,9 @@ Result<void> check_row_type_uses(CatalogEditor& editor, const Catalog& old_catal
           return trace_view(editor.get_context(), *view);
         })))
       return make_broken_view_error(*view);
+  }
+  for (const ObjectId id : routine_ids) {
+    TRY(check_parameter_defaults(editor, old_catalog, *catalog.find_object<RoutineSchema>(id)));
   }
   return check_expressions(editor, old_catalog, routine_ids);
 }

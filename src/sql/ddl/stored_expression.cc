@@ -69,7 +69,8 @@ Result<void> freeze_literals(StatementContext& context, ast::Expression& express
   }
   // The fields of an interval type take part in reading it, and the added cast would have none.
   if (is_cast || (type.id == TypeId::kInterval && type.typmod != kNoTypmod)) return {};
-  TRY(check_not_row_type(*context.catalog, type.id));
+  // Stored SQL cannot name the row type of a table. The routine that takes the literal gives it.
+  if (!check_not_row_type(*context.catalog, type.id)) return {};
   wrap_in_cast(*context.catalog, type.id, expression);
   return {};
 }
@@ -79,6 +80,8 @@ Result<void> freeze_literals(StatementContext& context, ast::Expression& express
 Result<void> freeze_names(StatementContext& context, ast::Expression& expression,
                           BindingTrace& trace) {
   visit_expressions(expression, [&](ast::Expression& node) {
+    if (is_legacy_row_literal(*context.catalog, node))
+      node = ast::Expression(std::move(node.operands[0]));
     if (auto* call = std::get_if<ast::FunctionCall>(&node.node)) {
       const std::string& schema = trace.namespace_names[call->name.position];
       call->name.schema = trace.routine_positions.contains(call->name.position)

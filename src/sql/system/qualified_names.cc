@@ -142,6 +142,8 @@ Result<std::string> format_visible_expression(const StatementContext& context,
   if (sql.empty() || can_read_stored_sql(context)) return std::string(sql);
   ast::Expression root = TRY(parse_stored_expression(sql));
   visit_expressions(root, [&](ast::Expression& expression) {
+    if (is_legacy_row_literal(*context.catalog, expression))
+      expression = ast::Expression(std::move(expression.operands[0]));
     auto* call = std::get_if<ast::FunctionCall>(&expression.node);
     if (call != nullptr && call->name.schema.empty() &&
         find_extension_of(call->name.name) != nullptr)

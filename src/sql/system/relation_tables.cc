@@ -357,19 +357,6 @@ void add_pg_constraint(SystemObjects& objects) {
         [](const Item& item) { return item.check ? std::optional(item.check->sql) : kNull; }}});
 }
 
-void add_pg_sequence(SystemObjects& objects) {
-  using Item = const SequenceSchema*;
-  add_virtual_table<Item>(objects, {2224, "pg_sequence"}, list_schemas<SequenceSchema>,
-                          {{"seqrelid", kOid, &SequenceSchema::id},
-                           {"seqtypid", kOid, [](Item item) { return get_oid(item->type.id); }},
-                           {"seqstart", kInt8, &SequenceSchema::start},
-                           {"seqincrement", kInt8, &SequenceSchema::increment},
-                           {"seqmax", kInt8, &SequenceSchema::maximum},
-                           {"seqmin", kInt8, &SequenceSchema::minimum},
-                           {"seqcache", kInt8, kCacheSizeOfSequence},
-                           {"seqcycle", kBool, &SequenceSchema::is_cyclic}});
-}
-
 void add_pg_description(SystemObjects& objects) {
   using Item = CommentEntry;
   add_virtual_table<Item>(objects, {2609, "pg_description"}, list_comments,
@@ -410,7 +397,6 @@ void add_relation_tables(SystemObjects& objects) {
   add_pg_index(objects);
   add_pg_opclass(objects);
   add_pg_constraint(objects);
-  add_pg_sequence(objects);
   add_pg_description(objects);
   add_partition_objects(objects);
   add_convenience_views(objects);

@@ -29,6 +29,11 @@ std::string_view get_mode_prefix(const RoutineSchema& routine, ParameterMode mod
   }
 }
 
+bool is_overloaded(const Catalog& catalog, const RoutineSchema& routine) {
+  return std::ranges::count(catalog.list_objects<RoutineSchema>(), routine.name,
+                            &RoutineSchema::name) > 1;
+}
+
 // Each option has a leading space.
 std::string format_options(const RoutineSchema& routine) {
   std::string text;
@@ -73,13 +78,22 @@ std::string RoutineFormatter::format_stored_sql(const std::string& sql) const {
 std::string RoutineFormatter::format_parameters(const RoutineSchema& routine,
                                                 bool has_defaults) const {
   std::vector<std::string> parameters;
+  bool follows_default = false;
   for (const RoutineParameter& parameter : routine.parameters) {
     if (parameter.mode == ParameterMode::kTable) continue;
     std::string& text = parameters.emplace_back(get_mode_prefix(routine, parameter.mode));
     if (!parameter.name.empty()) text += quote_identifier(parameter.name) + " ";
     text += format_type_name(parameter.type);
-    if (has_defaults && !parameter.default_sql.empty())
+    if (!has_defaults) continue;
+    if (!parameter.default_sql.empty()) {
       text += " DEFAULT " + format_stored_sql(parameter.default_sql);
+      follows_default = true;
+    } else if (follows_default && parameter.is_input() &&
+               !is_overloaded(*context_.catalog, routine)) {
+      // Release 0.4.0 discarded this default. PostgreSQL requires it, but it could make the calls
+      // of an overload ambiguous.
+      text += " DEFAULT NULL";
+    }
   }
   return fmt::to_string(fmt::join(parameters, ", "));
 }

@@ -55,9 +55,9 @@ void register_comparison_operators(Registry& registry) {
   add_family(registry, {kFloat4, kFloat8});
   add_family(registry, {kText, kName});
   for (const TypeId type :
-       {kBool,     kNumeric, kBpchar, kChar, kBytea,     kUuid,        kOid,      kRegproc,
-        kXid8,     kLsn,     kDate,   kTime, kTimestamp, kTimestampTz, kInterval, kJsonb,
-        kAnyArray, kAnyEnum, kRecord, kInet, kBit,       kVarbit}) {
+       {kBool,     kNumeric, kBpchar, kChar, kBytea,     kUuid,        kOid,         kRegproc,
+        kXid8,     kLsn,     kDate,   kTime, kTimestamp, kTimestampTz, kInterval,    kJsonb,
+        kAnyArray, kAnyEnum, kRecord, kInet, kBit,       kVarbit,      kRegprocedure}) {
     add_family(registry, {type});
   }
 

@@ -115,14 +115,41 @@ TEST_F(RestoreScriptTest, CreatesAPartitionKeyThatFollowsARelationName) {
   restore_schema();
 }
 
-TEST_F(RestoreScriptTest, SuppliesANullDefaultThatAnEarlierReleaseDiscarded) {
+TEST_F(RestoreScriptTest, RestoresASignatureWhoseNullDefaultAnEarlierReleaseDiscarded) {
   const char* const creation =
       "CREATE FUNCTION get_price(weight int DEFAULT 1, coupon text) RETURNS text LANGUAGE sql "
       "AS 'SELECT concat(weight, coupon)'";
   EXPECT_THAT(session_.execute_query(creation), has_responses("ERROR 42P13"));
   session_.run_statements("SET quorate.restore_mode = on");
   session_.run_statements(creation);
-  EXPECT_THAT(session_.select_rows("SELECT get_price()"), has_responses("1"));
+  EXPECT_THAT(session_.select_rows("SELECT get_price(coupon => 'x')"), has_responses("1x"));
+  restore_schema();
+  EXPECT_THAT(target_.select_rows("SELECT get_price()"), has_responses("1"));
+}
+
+TEST_F(RestoreScriptTest, TruncatesAnOverlongArrayLiteralOfAnEarlierRelease) {
+  const char* const creation =
+      "CREATE TABLE parcels (tags code[] CHECK (tags <> '{north}'::code[]))";
+  session_.run_statements("CREATE DOMAIN code AS varchar(3)");
+  EXPECT_THAT(session_.execute_query(creation), has_responses("ERROR 22001"));
+  session_.run_statements("SET quorate.restore_mode = on");
+  session_.run_statements(creation);
+  session_.run_statements("RESET quorate.restore_mode");
+  session_.run_statements("INSERT INTO parcels VALUES ('{sea}')");
+  EXPECT_THAT(session_.execute_query("INSERT INTO parcels VALUES ('{nor}')"),
+              has_responses("ERROR 23514"));
+}
+
+TEST_F(RestoreScriptTest, RemovesTheCastThatAnEarlierReleaseGaveToARowLiteral) {
+  const char* const creation =
+      "CREATE FUNCTION count_hubs(items hubs[] DEFAULT '{}'::composite[]) RETURNS int "
+      "LANGUAGE sql AS 'SELECT cardinality(items)'";
+  session_.run_statements("CREATE TABLE hubs (id int)");
+  EXPECT_THAT(session_.execute_query(creation), has_responses("ERROR 42704"));
+  session_.run_statements("SET quorate.restore_mode = on");
+  session_.run_statements(creation);
+  restore_schema();
+  EXPECT_THAT(target_.select_rows("SELECT count_hubs()"), has_responses("0"));
 }
 
 TEST_F(RestoreScriptTest, ValidatesADomainInsideArraysAndRecords) {

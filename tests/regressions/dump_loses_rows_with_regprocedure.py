@@ -1,7 +1,7 @@
-"""A file of pg_dump loses all rows of a table with a regprocedure of a routine in public.
+"""A file of pg_dump lost all rows of a table with a regprocedure of a routine in public.
 
 pg_dump reads and loads with an empty search_path. PostgreSQL 15 then prints public.name(...).
-Quorate prints the bare name, which the COPY of the restore does not resolve.
+Quorate printed the bare name, which the COPY of the restore did not resolve.
 
 --control has the routine in another schema.
 """

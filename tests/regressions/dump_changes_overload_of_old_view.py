@@ -1,7 +1,7 @@
-"""A view of syntax version 1 calls another overload after pg_dump and psql, and changes its rows.
+"""A view of syntax version 1 called another overload after pg_dump and psql, with other rows.
 
 Under that version, which the views of release 0.4.0 have, the whole row of a function has the type
-record. The dump omits the version because only that type differs. But the type selects among
+record. The dump omitted the version because only that type differs. But the type selects among
 overloads, and pg_typeof returns it.
 
 --control uses a logical backup in place of the dump.

@@ -1,4 +1,4 @@
-"""A dump does not load if an identity's sequence has advanced beyond the type of its column.
+"""A dump did not load if an identity's sequence had advanced beyond the type of its column.
 
 --control widens the column too.
 """
@@ -22,6 +22,9 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         if "out of bounds" in result.stderr:
             raise BugFound(f"expected a complete load, got: {result.stderr.strip()}")
         result.check_returncode()
+        (actual,) = connection.execute("SELECT nextval('scans_id_seq')").fetchone()
+        if actual != 3_000_000_000:
+            raise BugFound(f"expected the next value 3000000000, actual {actual}")
 
 
 run_reproduction(reproduce_bug)

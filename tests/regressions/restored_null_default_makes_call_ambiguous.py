@@ -1,8 +1,8 @@
-"""BAK11: the DEFAULT NULL that a restore supplies makes the calls of an overload ambiguous.
+"""BAK11: the DEFAULT NULL that a restore supplied made the calls of an overload ambiguous.
 
 Release 0.4.0 discarded DEFAULT NULL, so get_price(1) called the routine with one parameter. The
-restore gives the other routine that default back. The call then fails with 42725, and a view with
-that call is not restored. The script runs the statements that the backup of that release has.
+restore gave the other routine that default back. The call then failed with 42725, and a view with
+that call was not restored. The script runs the statements that the backup of that release has.
 
 --control gives the second routine another name.
 """

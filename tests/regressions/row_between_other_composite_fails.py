@@ -1,8 +1,8 @@
-"""A definition of release 0.4.0 with ROW(composite) BETWEEN fails with 42804 after the upgrade.
+"""A definition of release 0.4.0 with ROW(composite) BETWEEN failed with 42804 after the upgrade.
 
-That release compared the one field of the row with the bounds. Now that happens only if the types
-are identical, and so not if the field has a domain over the bounds' type. Such a CHECK rejects
-every INSERT and does not restore, and such a view makes pg_dump fail. The script runs the
+That release compared the one field of the row with the bounds. Later that happened only if the
+types were identical, and so not if the field had a domain over the bounds' type. Such a CHECK
+rejected every INSERT and did not restore, and such a view made pg_dump fail. The script runs the
 statement that the backup of that release has.
 
 --control gives the column the composite type itself.
