@@ -68,17 +68,15 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 - About 0.4% of waiting transactions with an insert of a generated key got an unexplained `40001` under faults.
 - With caches of 2 to 4 MB, large one-shot transactions took 24 s, and under faults got no answer for 60 s.
 - `DISCARD SEQUENCES` seems to make a one-shot transaction interactive.
-- A `CHECK` that passes a literal to a function with a row type parameter gives `42704`. Moving a row between partitions can get `55000` or `42P10`.
+- Moving a row between partitions can get `55000` or `42P10`.
 - After a failure in a restore's last step, `restore` says that the directory holds a cluster, and `cluster start` says to repeat the restore.
-- A `CHECK` of 0.4.0 with an overlong literal for an array of a domain rejects inserts after the upgrade.
 - A backup chain of 0.4.0 continues incrementally after the upgrade, although the manual says that a new one starts.
 - With all disks at 0.7 s per write, a restarted writer commits nothing for 30 s. Bulk loads over a shared link of 300 Mbit/s end epochs.
 - With waiting, a bulk insert with deferred keys takes three times as long as in 0.4.0. A fetch or `COPY TO` whose volatile function reads a changed row gets `40001`.
 - `NOTIFY` seems to fix a `REPEATABLE READ` snapshot early, and the creation of the first `test_decoding` slot to move it.
 - The feed does not order `ADD COLUMN`, or a change of a replica identity or publication, after the open writes of the table.
-- `pg_dump` of a routine that 0.4.0 stored with `DEFAULT NULL` does not load. `restore --verify-only` accepts a time at which a page's redo does not apply.
+- `restore --verify-only` accepts a time at which a page's redo does not apply.
 - A volatile function misses the commits before a `FETCH` if the cursor calls it only through a stable one.
-- A default `'{}'` of an array of a table's row type is refused, and a backup of 0.4.0 with one does not restore. Neither does a `CHECK` that needs an application role's `search_path`.
 - With waiting, a one-shot `UPDATE` skips values of a `CYCLE` sequence. Senders of notifications that take 1.2 s run serially.
 - Of two concurrent `force-restart` commands, one can wait 60 s. `cluster verify` took over 100 s on 4,096 nearly empty segments.
 
