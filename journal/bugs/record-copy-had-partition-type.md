@@ -1,20 +1,21 @@
-# A record copy of a partition's row could not be passed on
+# The row of a partition did not convert to that of its parent
 
 ## Found by
 
-An independent model tester, script `record_copy_of_partition_row_fails.py`.
+Independent model testers, scripts `record_copy_of_partition_row_fails.py` and `partition_trigger_row_has_no_type.py`.
 
 ## Symptom
 
-A trigger that assigned `NEW` to a record and passed it as the partitioned table's row got `42883`. That was a regression.
+A trigger that passed `NEW`, or a record copy of it, as the partitioned table's row got `42883` or `42846`.
 
 ## Cause
 
-A record had come to keep the row type of its value, and a partition's row type does not convert to its parent's.
+`NEW` has the row type of the partition, which had no conversion to its parent's.
 
 ## Fix
 
-The copy of a partition's row stays an anonymous record.
+The first fix left a record copy anonymous. That broke `EXECUTE ... USING` and `coalesce` on it, and did not help `NEW` itself. It is replaced by an implicit
+conversion to the row type of each table above the partition, which overload resolution tries level by level.
 
 ## Cost
 
@@ -22,4 +23,4 @@ None.
 
 ## Test
 
-That script, in `tests/regressions`.
+Both scripts, in `tests/regressions`.

@@ -30,6 +30,17 @@ Result<Value> get_field(const Call& call) {
   return record.get_fields()[index];
 }
 
+// A partition has the columns of its partitioned table, in the same order.
+Result<Value> convert_partition_row(const Call& call) {
+  const RecordView record(call.arguments[0]);
+  std::vector<TypeId> field_types(record.get_fields().size());
+  for (std::size_t index = 0; index < field_types.size(); ++index) {
+    field_types[index] = record.get_field_type(index);
+  }
+  return make_record(call.signature.result_type.id, field_types, record.get_fields(),
+                     record.get_names());
+}
+
 template <bool kIsNull>
 Result<Value> test_all_fields(const Call& call) {
   if (call.arguments[0].is_null()) return Value::from_bool(kIsNull);
@@ -161,15 +172,32 @@ Type make_record_type(StatementState& state, std::vector<RecordField> fields) {
   return {TypeId::kRecord, register_shape(state, std::move(fields))};
 }
 
-bool can_convert_fields(const Expression& expression, TypeId target) {
+std::optional<TypeId> find_parent_row_type(const StatementState& state, TypeId type) {
+  if (!is_composite_type(type)) return std::nullopt;
+  const auto* table = std::get_if<TableSchema>(state.context.catalog->find_type_object(type));
+  if (table == nullptr || table->partitioned_table_id == 0) return std::nullopt;
+  return make_user_type(UserTypeKind::kComposite, table->partitioned_table_id);
+}
+
+bool can_convert_fields(const StatementState& state, const Expression& expression, TypeId target) {
+  for (std::optional<TypeId> type = find_parent_row_type(state, expression.type.id); type;
+       type = find_parent_row_type(state, *type)) {
+    if (type == target) return true;
+  }
   return expression.type.id == TypeId::kRecord && is_composite_type(target) &&
          is_constructor(expression);
 }
 
-Result<Expression> convert_fields(StatementState& state, Expression constructor, TypeId target,
+Result<Expression> convert_fields(StatementState& state, Expression record, TypeId target,
                                   CastContext cast_context) {
+  if (record.type.id != TypeId::kRecord) {
+    std::vector<Expression> arguments;
+    arguments.push_back(std::move(record));
+    return make_record_call("", {{.result_type = {target}}, convert_partition_row},
+                            std::move(arguments));
+  }
   std::vector<RecordField> fields = TRY(resolve_fields(state, {target}));
-  const std::span<Expression> values = std::span(constructor.operands).subspan(1);
+  const std::span<Expression> values = std::span(record.operands).subspan(1);
   if (values.size() != fields.size()) {
     return make_error(ErrorCode::kCannotCoerce,
                       "cannot cast a record of {} fields to a type with {}", values.size(),
@@ -177,8 +205,8 @@ Result<Expression> convert_fields(StatementState& state, Expression constructor,
   }
   // Fields with the names of their targets cannot come to fill other columns.
   const bool has_target_names =
-      std::ranges::equal(constructor.operands[0].get_if<plan::Constant>()->value.get_array(),
-                         fields, {}, &Value::get_string, &RecordField::name);
+      std::ranges::equal(record.operands[0].get_if<plan::Constant>()->value.get_array(), fields, {},
+                         &Value::get_string, &RecordField::name);
   std::vector<OutputColumn> columns;
   columns.reserve(fields.size());
   for (auto& [name, type] : fields) {

@@ -22,10 +22,15 @@ Expression make_anonymous_record(StatementState& state, std::vector<Expression> 
 // Returns the type record with known fields.
 Type make_record_type(StatementState& state, std::vector<RecordField> fields);
 
-// Returns whether expression is a constructor of the type record, and target a composite type.
-[[nodiscard]] bool can_convert_fields(const Expression& expression, TypeId target);
+// For the row type of a partition, returns that of its partitioned table.
+[[nodiscard]] std::optional<TypeId> find_parent_row_type(const StatementState& state, TypeId type);
+
+// Returns whether target is a composite type, and expression a constructor of the type record or
+// the row of a partition of target.
+[[nodiscard]] bool can_convert_fields(const StatementState& state, const Expression& expression,
+                                      TypeId target);
 // Requires can_convert_fields.
-Result<Expression> convert_fields(StatementState& state, Expression constructor, TypeId target,
+Result<Expression> convert_fields(StatementState& state, Expression record, TypeId target,
                                   CastContext cast_context);
 
 // Returns the operands of ROW, with wildcards expanded.

@@ -182,10 +182,25 @@ std::optional<std::vector<TypeId>> find_built_in_overload(const Catalog& catalog
 }
 
 // Like an untyped literal, an anonymous record can be converted to the type of its parameter.
-std::vector<TypeId> list_convertible_types(std::span<const Expression> arguments) {
+// The row of a partition converts to that of each table above it.
+Result<Candidate> select_converting_candidate(const StatementState& state,
+                                              const ast::FunctionCall& call,
+                                              std::span<const RoutineSchema* const> routines,
+                                              std::span<const Expression> arguments) {
   std::vector<TypeId> types = get_type_ids(arguments);
   std::ranges::replace(types, TypeId::kRecord, TypeId::kUnknown);
-  return types;
+  Result<Candidate> original = select_candidate(state, call, routines, arguments, types);
+  for (bool has_parent = !original; std::exchange(has_parent, false);) {
+    for (TypeId& type : types) {
+      const std::optional<TypeId> parent = find_parent_row_type(state, type);
+      has_parent |= parent.has_value();
+      type = parent.value_or(type);
+    }
+    if (!has_parent) break;
+    Result<Candidate> candidate = select_candidate(state, call, routines, arguments, types);
+    if (candidate) return candidate;
+  }
+  return original;
 }
 
 // Returns what a polymorphic type stands for in the call, and any other type itself.
@@ -400,9 +415,7 @@ Result<std::optional<Expression>> try_bind_routine_call(StatementState& state,
   const Catalog& catalog = *state.context.catalog;
   const std::vector<TypeId> types = get_type_ids(arguments);
   Result<Candidate> candidate = select_candidate(state, call, routines, arguments, types);
-  if (!candidate)
-    candidate =
-        select_candidate(state, call, routines, arguments, list_convertible_types(arguments));
+  if (!candidate) candidate = select_converting_candidate(state, call, routines, arguments);
   // A new routine must not capture a call in stored SQL, such as that of an index.
   if (const auto built_in_types = find_built_in_overload(catalog, call, types)) {
     if (!candidate || state.context.is_binding_stored_sql || state.context.is_restoring())

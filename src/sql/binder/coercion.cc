@@ -194,7 +194,7 @@ void hoist_literal_cast(Plan& plan, Expression& expression, Cast& cast, Type tar
 
 Result<Expression> apply_cast(StatementState& state, Expression expression, Type target,
                               CastContext cast_context) {
-  if (can_convert_fields(expression, target.id)) {
+  if (can_convert_fields(state, expression, target.id)) {
     return convert_fields(state, std::move(expression), target.id, cast_context);
   }
   std::optional<Cast> cast = find_cast(expression.type, target, cast_context);
@@ -379,7 +379,7 @@ Result<Expression> coerce_expression(StatementState& state, Expression expressio
 Result<Expression> coerce_assignment(StatementState& state, Expression expression, Type target,
                                      std::string_view subject) {
   if (!can_cast(expression.type.id, target.id, CastContext::kAssignment) &&
-      !can_convert_fields(expression, target.id)) {
+      !can_convert_fields(state, expression, target.id)) {
     return locate_error(
         expression.position,
         make_error(ErrorCode::kDatatypeMismatch, "{} has type {}, but the expression has type {}",

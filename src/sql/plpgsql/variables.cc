@@ -197,10 +197,7 @@ Result<void> Variables::assign_record(VariableIndex index, const TypedValue& sou
   const RecordView view(record);
   TRY(assign_row({&target, 1}, source.columns ? source.columns : TRY(get_record_columns(record)),
                  view.get_fields()));
-  // Unlike a record, the row of a partition does not convert to that of its parent.
-  const auto* table = std::get_if<TableSchema>(context_.catalog->find_type_object(view.get_type()));
-  if (!is_row && (table == nullptr || table->partitioned_table_id == 0))
-    set_row_type(index, view.get_type());
+  if (!is_row) set_row_type(index, view.get_type());
   return {};
 }
 
