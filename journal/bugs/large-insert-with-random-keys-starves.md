@@ -1,4 +1,4 @@
-# A large block that inserts random keys loses in every retry (open)
+# A large block that inserted random keys lost in every retry
 
 ## Found by
 
@@ -11,13 +11,18 @@ All 25 immediate retries got `40001`. It committed at once with a `bigserial` ke
 
 ## Cause
 
-From reading the code: after `RowTransaction::stop_buffering`, the block conflicts by page. Its retry reserves the leaves
-of the failed attempt, but generates other keys, and so writes other leaves.
+After `RowTransaction::stop_buffering`, the block conflicts by page. Its retry reserved the leaves
+of the failed attempt, but generated other keys, and so wrote other leaves.
 
 ## Fix
 
-No fix was attempted. `docs/schema-design.md` states the limit.
+A retry that writes over 64 leaves of a tree, and loses on one that it had not reserved, reserves the whole tree from then on, or its last
+16,384 leaves. One with over 16 leaves does so after five such losses.
+
+## Cost
+
+All writes to that table or index wait for the retry, whose first query reads those leaves and claims 6,400 a second. In a tree of over 128 MB, random keys can still lose.
 
 ## Test
 
-`tests/known_issues/large_insert_with_random_keys_starves.py` is an expected failure.
+`tests/regressions/large_insert_with_random_keys_starves.py`

@@ -1,4 +1,4 @@
-# A migration that is retried on another connection never commits (open)
+# A migration that was retried on another connection never committed
 
 ## Found by
 
@@ -6,23 +6,24 @@ The design of the [fix for discarded writes](data-05-migration-discards-writes.m
 
 ## Symptom
 
-Each attempt to swap a busy table gets `40001`, unless it follows a loss on the same connection within 1 s.
+Each attempt to swap a busy table got `40001`, unless it followed a loss on the same connection within 1 s.
 
 ## Cause
 
-The freeze or reservation has to precede the snapshot. At that time, only the session's last loss says which tables
-the transaction will need.
+The freeze or reservation has to precede the snapshot. At that time, only the session's last loss said which tables
+the transaction would need.
 
 ## Fix
 
-None. Two designs were considered, and not built. A writer-wide record of the loss would freeze the table for
-unrelated transactions, and miss a retry on another writer. A freeze at each scan of a large table would make
-writes wait for ordinary reads.
+The writer keeps the tables that a loser has locked or frozen for 5 minutes, by the text of its first statement (`LostMigrations`). The next
+read-write transaction that starts with that text freezes them. A freeze at each scan of a large table was rejected, because writes would
+wait for ordinary reads.
 
 ## Cost
 
-None.
+If the text is a common one, an unrelated transaction takes the entry. It then freezes the tables once, and the retry loses again. A retry on
+another writer first has to lose there.
 
 ## Test
 
-`tests/known_issues/migration_retry_on_new_connection_starves.py` is expected to fail.
+`tests/regressions/migration_retry_on_new_connection_starves.py`

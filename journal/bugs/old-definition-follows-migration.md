@@ -18,8 +18,7 @@ its order key can be higher.
 A transaction with a change record locks or freezes each published table that it drops or renames, or whose column it
 drops or renames. So it depends on every write with the old definition.
 
-An added column is exempt: a subscriber gives an earlier row the default, as the source does, and the commonest
-migration would otherwise get `40001` on every busy table. So are changes of a replica identity or a publication.
+A [short freeze](old-row-follows-added-column.md) has since replaced the lock, and covers every change of a published definition.
 
 ## Cost
 

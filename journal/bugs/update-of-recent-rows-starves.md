@@ -1,4 +1,4 @@
-# An UPDATE that matches a few newly inserted rows loses in every retry
+# An UPDATE that matches a few newly inserted rows lost in every retry
 
 ## Found by
 
@@ -17,8 +17,12 @@ retry's snapshot, so the retry writes them without a reservation, and `RowPlacer
 
 ## Fix
 
-Open. No fix was attempted, for lack of time. `docs/schema-design.md` gives the limit and the workarounds.
+The retry [reserves the whole tree](large-insert-with-random-keys-starves.md).
+
+## Cost
+
+All writes to the table wait for that retry.
 
 ## Test
 
-`tests/known_issues/update_of_recent_rows_starves.py`, an expected failure.
+`tests/regressions/update_of_recent_rows_starves.py`

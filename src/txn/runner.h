@@ -127,6 +127,8 @@ class Runner final : public TransactionRunner, private RowTransaction::LookupObs
     bool has_lost_to_speculation = false;
     // Of a large loser, whose next execution also uses the leaves that are split off meanwhile.
     SplitTracker splits;
+    // The trees in which each execution writes other leaves, so that it claims them all.
+    std::vector<TreeId> claimed_trees;
     std::unique_ptr<ContentionScheduler::Ticket> ticket;
     // Consecutive losses on pages that it only validates.
     std::uint32_t validation_loss_count = 0;
@@ -247,6 +249,8 @@ class Runner final : public TransactionRunner, private RowTransaction::LookupObs
   [[nodiscard]] bool can_follow_winner(const RetryState& retry_state, const Outcome& outcome) const;
   // Returns false if the outcome has no lost page.
   bool add_lost_pages(RetryState& retry_state, const Outcome& outcome) const;
+  // Adds the leaves of RetryState::claimed_trees to its pages. Can suspend.
+  void add_tree_leaves(RetryState& retry_state);
   void request_turn(RetryState& retry_state, Duration timeout);
   Result<void> wait_for_turn(RetryState& retry_state);
   // Call before a commit. See ContentionScheduler::exclude_validations.

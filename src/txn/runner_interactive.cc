@@ -103,7 +103,10 @@ Result<void> Runner::renew_turn() {
   if (retry_state_.pages.empty() || retry_state_.retry_deadline) return {};
   const MonitorScope lock = writer_.acquire_lock();
   if (retry_state_.ticket && !retry_state_.ticket->is_waiting()) return {};
-  if (!retry_state_.ticket) request_reservation();
+  if (!retry_state_.ticket) {
+    add_tree_leaves(retry_state_);
+    request_reservation();
+  }
   Result<void> result = wait_for_turn(retry_state_);
   if (!result) retry_state_.ticket.reset();
   return result;

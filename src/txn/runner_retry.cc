@@ -18,6 +18,8 @@ using std::chrono_literals::operator""ms;
 // After more losses, a small one also claims the pages that it only validates.
 constexpr std::uint32_t kMaxPartialLossCount = 4;
 constexpr std::size_t kMaxClaimedPageCount = 32'768;
+// A retry that writes more leaves of a tree, and loses on one that it had not claimed, claims all.
+constexpr std::ptrdiff_t kMaxPartialLeafCount = 64;
 
 // A turn lasts twice as long as the last execution did, plus the slack, up to the maximum.
 constexpr Duration kTurnSlack = 10ms;
@@ -114,9 +116,24 @@ bool Runner::add_lost_pages(RetryState& retry_state, const Outcome& outcome) con
     std::ranges::copy(retry_state.reserved_pages, std::back_inserter(pages));
   }
   // A shared turn would admit the shared locks of its own writer, which disarm the guard again.
-  if (const PageAccess* const access = outcome.find_lost_access();
-      access != nullptr && retry_state.has_lock_guards && is_lock_guard_tree(access->tree)) {
+  const PageAccess* const lost_access = outcome.find_lost_access();
+  if (lost_access != nullptr && retry_state.has_lock_guards &&
+      is_lock_guard_tree(lost_access->tree)) {
     retry_state.kind = TurnKind::kExclusive;
+  }
+  const bool has_lost_unclaimed_write = outcome.kind == Outcome::Kind::kAborted &&
+                                        lost_access != nullptr &&
+                                        lost_access->kind == RecordKind::kWrite &&
+                                        !std::ranges::binary_search(pages, lost_access->page);
+  if (has_lost_unclaimed_write && retry_state.has_reserved && pages.size() > kLargePageCount &&
+      !retry_state.has_lost_search &&
+      std::ranges::count(retry_state.claimed_trees, lost_access->tree) == 0) {
+    const std::ptrdiff_t leaf_count =
+        std::ranges::count(outcome.write_set->pages, lost_access->tree, &PageAccess::tree);
+    if (leaf_count > kMaxPartialLeafCount || (std::cmp_greater(leaf_count, kLargePageCount) &&
+                                              retry_state.loss_count >= kMaxPartialLossCount)) {
+      retry_state.claimed_trees.push_back(lost_access->tree);
+    }
   }
   // A split may have moved its rows since an earlier loss.
   std::erase_if(pages,
@@ -179,6 +196,17 @@ bool Runner::add_lost_pages(RetryState& retry_state, const Outcome& outcome) con
   retry_state.validated_pages.clear();
   std::ranges::copy_if(pages, std::back_inserter(retry_state.validated_pages), is_validated);
   return true;
+}
+
+void Runner::add_tree_leaves(RetryState& retry_state) {
+  if (retry_state.claimed_trees.empty() || retry_state.is_small()) return;
+  for (const TreeId tree : retry_state.claimed_trees) {
+    // The tree may have been dropped. The wait for the turn reports an interrupt.
+    const Result<std::vector<PageId>> leaves = retry_state.splits.add_tree(writer_, fiber_, tree);
+    if (!leaves || retry_state.pages.size() >= kMaxClaimedPageCount) break;
+    std::ranges::copy(*leaves, std::back_inserter(retry_state.pages));
+    sort_and_deduplicate(retry_state.pages);
+  }
 }
 
 void Runner::request_turn(RetryState& retry_state, Duration timeout) {

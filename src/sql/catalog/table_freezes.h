@@ -20,6 +20,8 @@ struct TableFreezes {
   std::map<ObjectId, Freeze> published;
   // The tables that the next execution or the client's retry needs frozen.
   std::set<ObjectId> required_table_ids;
+  // The tables that a schema change has locked instead.
+  std::set<ObjectId> locked_table_ids;
   // The last commit attempt needed a freeze that published lacked.
   bool has_missing_freeze = false;
 };

@@ -23,6 +23,8 @@ constexpr Duration kMaxExecutionDuration = std::chrono::minutes(30);
 // A client can be waiting for a write that its own freeze delays. So the timeouts of its retries
 // grow only up to this, or to twice the first one.
 constexpr Duration kMaxRepeatedTimeout = std::chrono::seconds(10);
+// A migration tool has to be started again for a retry.
+constexpr Duration kLateRetryWindow = std::chrono::minutes(5);
 constexpr Duration kMinPollInterval = 2ms;
 constexpr Duration kMaxPollInterval = 50ms;
 
@@ -36,17 +38,26 @@ TableFreezer::~TableFreezer() {
       });
 }
 
+void TableFreezer::record_statement_text(std::string_view sql) {
+  if (!context_.transaction_state.execution.snapshot_catalog)
+    first_statement_hash_ = std::hash<std::string_view>()(sql);
+}
+
 Result<void> TableFreezer::freeze_for_retry() {
-  if (!retry_ || context_.transaction_state.has_only_queries || context_.settings.is_read_only()) {
-    return {};
+  if (context_.transaction_state.has_only_queries || context_.settings.is_read_only()) return {};
+  std::optional<Retry> retry = std::exchange(retry_, {});
+  const std::optional<LostMigration> migration =
+      context_.shared.writer.lost_migrations.take_migration(first_statement_hash_,
+                                                            context_.shared.loop);
+  if (!retry && !migration) return {};
+  if (context_.shared.loop.get_time() >= retry_deadline_) {
+    max_timeout_ = migration ? migration->max_timeout : std::nullopt;
+    if (!migration) return {};
+    return freeze_tables(migration->table_ids, migration->timeout, /*follows_snapshot=*/false);
   }
-  Retry retry = *std::exchange(retry_, {});
-  if (context_.shared.loop.get_time() >= retry.deadline) {
-    max_timeout_.reset();
-    return {};
-  }
-  TRY(freeze_tables(retry.table_ids, retry.timeout, /*follows_snapshot=*/false));
-  context_.freezes.required_table_ids = std::move(retry.table_ids);
+  if (!retry) return {};
+  TRY(freeze_tables(retry->table_ids, retry->timeout, /*follows_snapshot=*/false));
+  context_.freezes.required_table_ids = std::move(retry->table_ids);
   return {};
 }
 
@@ -84,19 +95,26 @@ void TableFreezer::record_statement_failure() {
 }
 
 void TableFreezer::end_transaction() {
-  if (proposal_ids_.empty() && context_.freezes.required_table_ids.empty()) [[likely]] {
+  if (proposal_ids_.empty() && context_.freezes.required_table_ids.empty() &&
+      context_.freezes.locked_table_ids.empty()) [[likely]] {
     return;
   }
-  std::set<ObjectId> table_ids = std::exchange(context_.freezes, {}).required_table_ids;
+  const TableFreezes freezes = std::exchange(context_.freezes, {});
   if (!proposal_ids_.empty()) {
     erase_proposals(context_.shared.transaction_manager, std::exchange(proposal_ids_, {}));
   }
-  if (context_.transaction_state.has_lost && !table_ids.empty()) {
-    retry_ = {std::move(table_ids), choose_timeout(),
-              context_.shared.loop.get_time() + kRetryWindow};
-  } else {
+  std::set<ObjectId> table_ids = freezes.required_table_ids;
+  table_ids.insert(freezes.locked_table_ids.begin(), freezes.locked_table_ids.end());
+  if (!context_.transaction_state.has_lost || table_ids.empty()) {
     max_timeout_.reset();
+    return;
   }
+  const MonotonicTime now = context_.shared.loop.get_time();
+  const Duration timeout = choose_timeout();
+  retry_deadline_ = now + kRetryWindow;
+  if (!freezes.required_table_ids.empty()) retry_ = {freezes.required_table_ids, timeout};
+  context_.shared.writer.lost_migrations.add_migration(
+      first_statement_hash_, {std::move(table_ids), timeout, max_timeout_, now + kLateRetryWindow});
 }
 
 Result<void> TableFreezer::freeze_for_truncation(std::span<const TableSchema* const> tables) {

@@ -14,6 +14,7 @@
 #include <set>
 #include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/result.h"
@@ -33,12 +34,13 @@ class TableFreezer {
   // Erases the freezes without suspending.
   ~TableFreezer();
 
+  // Call when a statement or Query message starts. The first that takes a snapshot identifies a
+  // retry that is late or has another connection.
+  void record_statement_text(std::string_view sql);
   // Call before each snapshot of an interactive transaction.
   Result<void> freeze_for_retry();
   // See TransactionRunner.
-  void extend_retry_window(Duration wait_duration) {
-    if (retry_) retry_->deadline += wait_duration;
-  }
+  void extend_retry_window(Duration wait_duration) { retry_deadline_ += wait_duration; }
   // Ends the freeze of a transaction that has turned out not to be a retry.
   void withdraw_retry_freeze();
   // Call after cover_concurrent_writes.
@@ -56,8 +58,6 @@ class TableFreezer {
   struct Retry {
     std::set<ObjectId> table_ids;
     Duration timeout;
-    // A transaction that begins later is not the retry.
-    MonotonicTime deadline;
   };
 
   Result<void> freeze_tables(const std::set<ObjectId>& table_ids, Duration timeout,
@@ -71,6 +71,9 @@ class TableFreezer {
   // Of the current transaction, including those whose publication failed.
   std::vector<std::string> proposal_ids_;
   std::optional<Retry> retry_;
+  // A transaction that begins later uses neither retry_ nor the reservation of the last loser.
+  MonotonicTime retry_deadline_;
+  std::uint64_t first_statement_hash_ = 0;
   // Set by the first of a series of losses.
   std::optional<Duration> max_timeout_;
   // When the previous execution ended, as SessionContext::read_clock returns it.

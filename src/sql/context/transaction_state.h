@@ -59,6 +59,8 @@ struct ExecutionState {
   bool has_savepoint = false;
   // Also if it has been released.
   bool has_used_savepoint = false;
+  // It had a snapshot before the current batch arrived.
+  bool has_earlier_snapshot = false;
   bool has_read_tables = false;
   bool has_writing_statement = false;
   // The snapshot can lack acknowledged commits, and nothing confirms the reads.

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "sql/context/exported_snapshots.h"
+#include "sql/context/lost_migrations.h"
 #include "sql/context/notification_log.h"
 #include "sql/context/outcome_log.h"
 #include "sql/context/scan_registry.h"
@@ -33,6 +34,7 @@ struct WriterState {
   SessionRegistry sessions;
   ScanRegistry scans;
   ExportedSnapshots exported_snapshots;
+  LostMigrations lost_migrations;
   SpareSequenceRanges spare_sequence_ranges;
   // In the order of their creation. Changes only while no statement runs.
   std::vector<SharedState*> threads;

@@ -30,6 +30,8 @@ namespace {
 
 // Ends the steps of a proposal that was vetoed or has ended.
 constexpr ErrorCode kProposalLost = ErrorCode::kTransactionRollback;
+// How long a write waits for the commit of a transaction that only has to follow it in the feed.
+constexpr Duration kOrderingTimeout = std::chrono::seconds(1);
 
 // Returns a committed table in the form of SchemaProposal::catalog.
 TableSchema describe_unchanged_table(const TableSchema& old_table) {
@@ -94,8 +96,8 @@ class Proposer {
     const bool loses_writes = has_read(old_table)
                                   ? discards_data || reuses_name || changes_writes(old_table)
                                   : discards_data && reuses_name && shows_order;
-    if (!loses_writes && !uses.has_read_other_index(old_table) && !obsoletes_changes(old_table))
-      return {};
+    if (obsoletes_changes(old_table)) ordered_table_ids_.insert(old_table.id);
+    if (!loses_writes && !uses.has_read_other_index(old_table)) return {};
     return exclude_concurrent_writes(old_table);
   }
 
@@ -204,6 +206,27 @@ class Proposer {
     return decide_proposal(transaction_, id_, ProposalOutcome::kCommitted);
   }
 
+  // G7: this writer has applied each write before the freeze, and each later one is a veto. The
+  // freeze follows run_proposal, so that no write waits for an index build.
+  Result<void> order_concurrent_writes(const TransactionManager& manager,
+                                       std::vector<std::string>& proposal_ids) {
+    std::erase_if(ordered_table_ids_, [&](ObjectId id) {
+      const auto* table = old_catalog_.find_object<TableSchema>(id);
+      return exclusive_trees_.contains(table->get_clustered_index().tree);
+    });
+    if (ordered_table_ids_.empty()) return {};
+    TRY(transaction_.confirm_skipping_reads());
+    const std::string id = proposal_ids.emplace_back(generate_proposal_id(context_, manager));
+    TRY(run_step([&] {
+      return publish_freeze(*context_.transaction, old_catalog_, id, ordered_table_ids_,
+                            kOrderingTimeout);
+    }));
+    for (const ObjectId table_id : ordered_table_ids_) {
+      mark_listed_table(transaction_, *old_catalog_.find_object<TableSchema>(table_id));
+    }
+    return decide_proposal(transaction_, id, ProposalOutcome::kCommitted);
+  }
+
   [[nodiscard]] bool has_changed_catalog() const { return catalog_.get() != &old_catalog_; }
 
  private:
@@ -281,16 +304,11 @@ class Proposer {
   }
 
   // Returns whether the change feed could send a concurrent write after a change of this
-  // transaction, with a name or a column that no longer exists at that point.
+  // transaction, with a definition or publications that no longer apply at that point.
   [[nodiscard]] bool obsoletes_changes(const TableSchema& old_table) const {
-    if (context_.changes.is_empty() || old_table.published_table_id == 0) return false;
     const auto* table = catalog_->find_object<TableSchema>(old_table.id);
-    const auto is_same_column = [](const ColumnSchema& left, const ColumnSchema& right) {
-      return left.id == right.id && left.name == right.name;
-    };
-    return table == nullptr || is_renamed(old_table, *table) ||
-           std::ranges::mismatch(old_table.columns, table->columns, is_same_column).in1 !=
-               old_table.columns.end();
+    return !context_.changes.is_empty() &&
+           old_table.published_table_id != (table == nullptr ? 0 : table->published_table_id);
   }
 
   [[nodiscard]] bool is_renamed(const TableSchema& old_table, const TableSchema& table) const {
@@ -390,6 +408,7 @@ class Proposer {
       if (leaf_count <= static_cast<double>(context_.max_locked_leaf_count) ||
           !has_changed_catalog()) {
         locked_leaf_count_ = leaf_count;
+        if (has_changed_catalog()) context_.freezes.locked_table_ids.insert(old_table.id);
         return lock_all_rows(transaction_, tree);
       }
       frozen_tables_.emplace(old_table.id, &old_table);
@@ -534,6 +553,8 @@ class Proposer {
   std::set<std::string> early_freeze_ids_;
   // The clustered trees of the locked and the frozen tables.
   std::set<TreeId> exclusive_trees_;
+  // The tables for which obsoletes_changes holds.
+  std::set<ObjectId> ordered_table_ids_;
   double locked_leaf_count_ = 0;
 };
 
@@ -588,8 +609,9 @@ Result<void> cover_concurrent_writes(StatementContext& context, const Uncommitte
     if (table != nullptr && proposer.has_changed_catalog()) TRY(proposer.add_table(*table));
   }
   Result<void> result = proposer.run_proposal(manager, proposal_ids);
-  if (result) return proposer.check_earlier_reads();
-  if (result.error()->code != kProposalLost) return result;
+  if (result) result = proposer.check_earlier_reads();
+  if (result) result = proposer.order_concurrent_writes(manager, proposal_ids);
+  if (result || result.error()->code != kProposalLost) return result;
   // The commit now conflicts with the veto or with the other schema change, so the runner reports
   // the conflict, or executes a one-shot transaction again.
   return decide_proposal(*context.transaction, proposal_ids.back(), ProposalOutcome::kCommitted);

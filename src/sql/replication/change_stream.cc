@@ -226,10 +226,9 @@ Result<void> stream_changes(SessionContext& context, const StartReplication& com
   const SlotLease lease = TRY(SlotLease::acquire_slot(context, command.slot_name));
   Lsn confirmed_lsn = 0;
   const auto send_changes = [&]() -> Result<void> {
-    ChangeStream stream(
-        context, lease,
-        TRY(create_output_plugin(context, lease.get_slot().plugin_name, command.options)),
-        std::move(consumer), std::move(record_reply));
+    ChangeStream stream(context, lease,
+                        TRY(create_output_plugin(context, lease.get_slot(), command.options)),
+                        std::move(consumer), std::move(record_reply));
     Result<void> result = stream.send_changes(command.start_lsn);
     confirmed_lsn = stream.get_confirmed_lsn();
     return result;

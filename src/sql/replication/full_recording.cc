@@ -35,7 +35,7 @@ Result<bool> switch_full_recording(SessionContext& context, bool is_enabled) {
 }  // namespace
 
 bool needs_full_recording(const ReplicationSlot& slot) {
-  return slot.plugin_name == "test_decoding";
+  return slot.plugin_name == "test_decoding" && slot.format_version != kPublishedOnlySlotVersion;
 }
 
 Result<bool> validate_full_recording(SessionContext& context, Transaction& transaction,

@@ -1,5 +1,6 @@
 #include "sql/replication/output_plugin.h"
 
+#include "sql/replication/full_recording.h"
 #include "types/wire_format.h"
 
 namespace quorate {
@@ -29,11 +30,12 @@ Result<void> check_plugin_name(std::string_view name) {
 }
 
 Result<std::unique_ptr<OutputPlugin>> create_output_plugin(SessionContext& context,
-                                                           std::string_view name,
+                                                           const ReplicationSlot& slot,
                                                            std::span<const PluginOption> options) {
-  TRY(check_plugin_name(name));
-  return name == "pgoutput" ? create_pgoutput(context, options)
-                            : create_test_decoding(context, options);
+  TRY(check_plugin_name(slot.plugin_name));
+  return slot.plugin_name == "pgoutput"
+             ? create_pgoutput(context, options)
+             : create_test_decoding(context, options, needs_full_recording(slot));
 }
 
 }  // namespace quorate

@@ -10,6 +10,7 @@
 #include "sql/catalog/published_table.h"
 #include "sql/context/session_context.h"
 #include "txn/feed/feed_reader.h"
+#include "txn/feed/replication_slots.h"
 
 namespace quorate {
 
@@ -72,11 +73,12 @@ Result<void> check_plugin_name(std::string_view name);
 
 // context must outlive the result. Its settings determine the text of values.
 Result<std::unique_ptr<OutputPlugin>> create_output_plugin(SessionContext& context,
-                                                           std::string_view name,
+                                                           const ReplicationSlot& slot,
                                                            std::span<const PluginOption> options);
 Result<std::unique_ptr<OutputPlugin>> create_pgoutput(SessionContext& context,
                                                       std::span<const PluginOption> options);
 Result<std::unique_ptr<OutputPlugin>> create_test_decoding(SessionContext& context,
-                                                           std::span<const PluginOption> options);
+                                                           std::span<const PluginOption> options,
+                                                           bool shows_unpublished_changes);
 
 }  // namespace quorate

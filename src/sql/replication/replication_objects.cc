@@ -62,11 +62,12 @@ Result<void> create_logical_slot(StatementContext& statement_context, Arguments 
   TRY(begin_slot_function(context));
   const CreatedSlot created = TRY(create_slot(context, slot));
   // The start of the recording is a schema change of every table, which no write at the current
-  // snapshot can pass. A transaction that has not used that snapshot gets a new one.
+  // snapshot can pass. A transaction that has just taken it, and not used it, gets a new one.
   ExecutionState& execution = context.transaction_state.execution;
   execution.has_new_lock |= needs_full_recording(slot) &&
                             find_full_recording(*context.catalog) == nullptr &&
-                            !execution.has_read_tables && !execution.has_writing_statement;
+                            !execution.has_earlier_snapshot && !execution.has_read_tables &&
+                            !execution.has_writing_statement;
   return append_row({arguments[0], make_value(created.consistent_lsn)});
 }
 
@@ -125,12 +126,12 @@ struct ChangeQuery {
     for (std::size_t index = 3; index < arguments.size(); index += 2) {
       options.push_back({get_name(arguments[index]), get_name(arguments[index + 1])});
     }
-    const std::string& plugin_name = cursor.lease.get_slot().plugin_name;
-    std::unique_ptr<OutputPlugin> plugin = TRY(create_output_plugin(context, plugin_name, options));
+    const ReplicationSlot& slot = cursor.lease.get_slot();
+    std::unique_ptr<OutputPlugin> plugin = TRY(create_output_plugin(context, slot, options));
     if (plugin->has_binary_output() && !is_binary) {
       return make_error(ErrorCode::kFeatureNotSupported,
                         R"(output plugin "{}" produces binary output: use a binary function)",
-                        plugin_name);
+                        slot.plugin_name);
     }
     const OutputPlugin& decoding_plugin = *plugin;
     std::int64_t row_count = 0;

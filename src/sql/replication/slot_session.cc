@@ -9,7 +9,7 @@
 #include "sql/replication/output_plugin.h"
 #include "txn/conflict_error.h"
 #include "txn/feed/feed_batches.h"
-#include "txn/internal_trees.h"
+#include "writer/schema_tracker.h"
 
 namespace quorate {
 namespace {
@@ -139,7 +139,7 @@ Result<CreatedSlot> retry_slot_creation(SessionContext& context, ReplicationSlot
     }
     // G4: a writer that has yet to apply a publication can still commit without a record.
     TRY(convert_unknown_outcome(runner.run_one_shot({}, [](Transaction& transaction) {
-      transaction.mark_schema_change(kBarrierTree);
+      transaction.mark_schema_change(kUnversionedBarrierTree);
       return Result<void>();
     })));
     recorded_versions = std::move(versions);
@@ -203,12 +203,6 @@ Result<SlotLease> SlotLease::acquire_slot(SessionContext& context, const std::st
         if (!lease.slot_.is_temporary) lease.slot_.owner = make_owner(context, *lease.token_);
         return write_slot(transaction, lease.slot_);
       })));
-  if (needs_full_recording(lease.slot_) && TRY(start_full_recording(context))) {
-    context.add_warning(ErrorCode::kWarning,
-                        fmt::format(R"(replication slot "{}" is of an earlier release, and shows )"
-                                    "the changes outside publications only from now on",
-                                    name));
-  }
   return lease;
 }
 

@@ -14,6 +14,7 @@ namespace {
 struct TextOptions {
   bool includes_ids = true;
   bool includes_timestamps = false;
+  bool shows_unpublished_changes = true;
 };
 
 std::string format_table_name(const TableVersion& table) {
@@ -26,6 +27,13 @@ class TestDecoding final : public OutputPlugin {
       : context_(context), options_(options) {}
 
   [[nodiscard]] bool has_binary_output() const override { return false; }
+
+  Result<bool> includes_event(const TableVersion& table, TriggerEvent event) override {
+    return options_.shows_unpublished_changes ||
+           std::ranges::any_of(table.publications, [&](const TablePublication& publication) {
+             return publication.events.has_event(event);
+           });
+  }
 
   Result<void> write_begin(const FeedRecord& record) override {
     return send_message("BEGIN" + format_id(record));
@@ -107,11 +115,12 @@ class TestDecoding final : public OutputPlugin {
 }  // namespace
 
 Result<std::unique_ptr<OutputPlugin>> create_test_decoding(SessionContext& context,
-                                                           std::span<const PluginOption> options) {
+                                                           std::span<const PluginOption> options,
+                                                           bool shows_unpublished_changes) {
   // These select among output that never occurs.
   constexpr auto kIgnoredNames = std::to_array<std::string_view>(
       {"skip-empty-xacts", "only-local", "include-rewrites", "stream-changes"});
-  TextOptions parsed;
+  TextOptions parsed{.shows_unpublished_changes = shows_unpublished_changes};
   for (const PluginOption& option : options) {
     if (option.name == "include-xids") {
       parsed.includes_ids = TRY(option.parse_boolean());

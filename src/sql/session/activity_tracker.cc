@@ -29,7 +29,7 @@ std::string_view get_idle_state_name(TransactionStatus status) {
 
 }  // namespace
 
-ActivityTracker::ActivityTracker(const SessionContext& context, const SessionOptions& options,
+ActivityTracker::ActivityTracker(SessionContext& context, const SessionOptions& options,
                                  std::function<void(SessionSignal)> handle_signal)
     : context_(context),
       entry_(context.shared.writer.sessions, context.shared.loop,
@@ -42,6 +42,7 @@ void ActivityTracker::record_preparation(std::string_view sql, const SharedText&
 
 void ActivityTracker::record_execution(std::string_view sql, const SharedText& source) {
   const std::string_view query = truncate_to_bytes(sql, kMaxQueryBytes);
+  context_.freezer.record_statement_text(query);
   if (std::exchange(is_preparing_, false) && entry_.has_query(query)) return;
   const std::int64_t now = context_.read_clock();
   end_statement(now);

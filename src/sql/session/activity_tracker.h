@@ -18,7 +18,7 @@ class ActivityTracker {
  public:
   using SharedText = std::shared_ptr<const std::string>;
 
-  ActivityTracker(const SessionContext& context, const SessionOptions& options,
+  ActivityTracker(SessionContext& context, const SessionOptions& options,
                   std::function<void(SessionSignal)> handle_signal);
 
   // Each ends the current statement and starts one with the text sql, unless the current one has
@@ -46,7 +46,7 @@ class ActivityTracker {
   [[nodiscard]] std::optional<std::int64_t> get_transaction_start() const;
   void end_statement(std::int64_t now);
 
-  const SessionContext& context_;
+  SessionContext& context_;
   std::optional<std::int64_t> statement_start_;
   std::shared_ptr<ParsedStatement> successful_statement_;
   std::string_view successful_sql_;

@@ -36,6 +36,8 @@ Result<void> Batch::execute() {
   session_.context.sequences.begin_batch();
   session_.transactions.begin_batch();
   session_.transactions.update_statement_timestamp();
+  session_.context.transaction_state.execution.has_earlier_snapshot =
+      session_.context.transaction != nullptr;
   for (std::size_t begin = 0; begin < step_count_;) {
     const Segment segment = find_segment(begin);
     is_standalone_ = segment.is_standalone;

@@ -287,10 +287,17 @@ Result<void> erase_index_entry(StatementContext& context, const IndexSchema& ind
                                std::string_view key) {
   Transaction& transaction = *context.transaction;
   if (index.is_sharded) {
-    const bool is_erased = TRY(search_shards(context, key, [&](std::string_view entry) {
-      return index.is_readable ? try_erase_entry(transaction, index.tree, entry)
-                               : transaction.erase(index.tree, entry);
-    }));
+    const bool is_erased =
+        TRY(search_shards(context, key, [&](std::string_view entry) -> Result<bool> {
+          if (!index.is_readable) return transaction.erase(index.tree, entry);
+          // A validated search of an empty shard would end on the busy last leaf of the previous
+          // one.
+          if (is_buffering(transaction) && !TRY(transaction.may_have_written(index.tree, entry)) &&
+              !TRY(has_snapshot_entry(transaction, index.tree, entry))) {
+            return false;
+          }
+          return try_erase_entry(transaction, index.tree, entry);
+        }));
     return is_erased ? Result<void>() : add_marker(context, index.tree, key);
   }
   if (index.is_readable) return transaction.write_derived(index.tree, key, std::nullopt);

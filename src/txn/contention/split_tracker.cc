@@ -2,12 +2,14 @@
 
 #include <algorithm>
 
+#include "btree/search.h"
 #include "txn/pages/read_view.h"
 
 namespace quorate {
 namespace {
 
 constexpr std::size_t kMaxNewLeafCount = 8192;
+constexpr std::size_t kMaxTreeLeafCount = 16'384;
 
 }  // namespace
 
@@ -17,6 +19,28 @@ SplitTracker::SplitTracker(const WriteSet& write_set) {
     if (access.is_private || access.base_version == 0) continue;
     leaves_.emplace_back(access.page, access.base_version, access.base_right_sibling);
   }
+}
+
+Result<std::vector<PageId>> SplitTracker::add_tree(Writer& writer, ClientFiber& fiber,
+                                                   TreeId tree) {
+  TRY(fiber.wait_until_available());
+  ReadView view(writer, fiber, Visibility::kCommitted);
+  std::vector<PageId> pages;
+  std::vector<Leaf> leaves;
+  for (std::optional<std::string> end; end != "" && leaves.size() < kMaxTreeLeafCount;) {
+    TRY(fiber.get_interrupt());
+    std::string low_key;
+    const PageHandle leaf = TRY(find_leaf_below(view, tree, end, low_key));
+    pages.push_back(leaf.id);
+    leaves.emplace_back(leaf.id, leaf.version, leaf.image->get_right_sibling());
+    end = std::move(low_key);
+  }
+  // The new version of a leaf replaces the old one.
+  std::ranges::copy(leaves_, std::back_inserter(leaves));
+  std::ranges::stable_sort(leaves, {}, &Leaf::page);
+  leaves.erase(std::ranges::unique(leaves, {}, &Leaf::page).begin(), leaves.end());
+  leaves_ = std::move(leaves);
+  return pages;
 }
 
 std::vector<PageId> SplitTracker::list_new_leaves(Writer& writer, ClientFiber& fiber) const {

@@ -13,6 +13,10 @@ class SplitTracker {
   SplitTracker() = default;
   explicit SplitTracker(const WriteSet& write_set);
 
+  // Also tracks the last leaves of tree, up to a limit, and returns them. Requires the writer's
+  // lock, and can suspend.
+  Result<std::vector<PageId>> add_tree(Writer& writer, ClientFiber& fiber, TreeId tree);
+
   // Requires the writer's lock, and can suspend. May omit leaves, or list one twice.
   [[nodiscard]] std::vector<PageId> list_new_leaves(Writer& writer, ClientFiber& fiber) const;
 

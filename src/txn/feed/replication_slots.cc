@@ -19,7 +19,8 @@ Result<std::optional<ReplicationSlot>> decode_slot(Transaction& transaction,
                                                    std::string_view encoding,
                                                    ReadMode position_mode) {
   ReplicationSlot slot = TRY(decode<ReplicationSlot>(encoding));
-  if (slot.format_version != kFeedFormatVersion) {
+  if (slot.format_version != kSlotFormatVersion &&
+      slot.format_version != kPublishedOnlySlotVersion) {
     return make_error(ErrorCode::kDataCorrupted, R"(replication slot "{}" has format version {})",
                       slot.name, slot.format_version);
   }

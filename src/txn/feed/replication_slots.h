@@ -13,6 +13,9 @@
 namespace quorate {
 
 inline constexpr std::size_t kMaxReplicationSlotCount = 256;
+// Of release 0.4.0, in which test_decoding showed only published changes. The layout is the same.
+inline constexpr std::uint32_t kPublishedOnlySlotVersion = 1;
+inline constexpr std::uint32_t kSlotFormatVersion = 2;
 
 enum class SlotInvalidation : std::uint8_t {
   kNone,
@@ -51,7 +54,7 @@ struct SlotOwner {
 };
 
 struct ReplicationSlot {
-  std::uint32_t format_version = kFeedFormatVersion;
+  std::uint32_t format_version = kSlotFormatVersion;
   std::string name;
   std::string plugin_name;
   // It is dropped when it has no owner.

@@ -51,6 +51,9 @@ PageId PageSpiller::allocate_page() {
 
 Result<void> PageSpiller::spill_if_due(PageSource& source) {
   if (!may_spill_) return {};
+  // The end of a savepoint lowers the count.
+  next_spill_page_count_ =
+      std::min(next_spill_page_count_, buffer_.get_page_count() + registry_.get_spill_page_count());
   if (buffer_.get_page_count() >= next_spill_page_count_) return spill_all_pages(source);
   if (filled_leaves_.size() * kFilledLeafSpillRate >= registry_.get_spill_page_count()) {
     TRY(spill_pages(source, [this](PageId page) { return filled_leaves_.contains(page); }));
@@ -174,9 +177,19 @@ Result<void> PageSpiller::wait_for_spill() {
 }
 
 Result<void> PageSpiller::wait_for_oldest_spill() {
-  const AttemptRef attempt = std::move(pending_spills_.front());
+  AttemptRef attempt = std::move(pending_spills_.front());
   pending_spills_.erase(pending_spills_.begin());
-  fiber_.wait_until(attempt->get_waiters(), [&] { return attempt->has_result(); });
+  while (true) {
+    fiber_.wait_until(attempt->get_waiters(), [&] { return attempt->has_result(); });
+    if (!attempt->is_aborted() ||
+        attempt->get_abort_reason().cause != AbortCause::kMembershipChanged) {
+      break;
+    }
+    // No later spill builds on these pages, because read_spilled_page waits for all.
+    const MonitorScope lock = writer_.acquire_lock();
+    attempt = writer_.get_pipeline().try_submit(
+        std::make_shared<Attempt>(static_cast<const WriteSet&>(*attempt)));
+  }
   if (attempt->is_committed()) return {};
   has_lost_pages_ = true;
   if (attempt->is_aborted() && attempt->get_abort_reason().cause != AbortCause::kNoQuorum) {

@@ -41,7 +41,7 @@ class PageSpiller {
   // while a later savepoint exists.
   Result<void> spill_before_savepoints(PageSource& source);
 
-  // Spills the pages that savepoints have retained, if there are many. Requires that none is left.
+  // Spills the pages that savepoints have retained, if there are many.
   Result<void> spill_retained_pages(PageSource& source);
 
   // Suspends until every spill has a result. Fails unless all have committed.

@@ -263,6 +263,8 @@ Result<void> PageTransaction::log_shared_lock(TreeId tree, std::string_view key)
 
 Result<void> PageTransaction::apply_deferred_writes() {
   TRY(apply_deferred_entries());
+  // No write need follow the release of a savepoint.
+  if (buffer_.get_generation() > 0) TRY(spiller_.spill_retained_pages(*this));
   // Only a short one-shot execution is likely to see the newest versions of guards.
   if (observer_ != nullptr || is_long()) return guards_.add_to_outdated_attempt(*this);
   if (guards_.has_newer_guard()) return guards_.add_to_outdated_attempt(*this);

@@ -187,6 +187,15 @@ std::vector<PageAccess> WriteBuffer::take_pages(absl::FunctionRef<bool(PageId)> 
     accesses.push_back(finish_page(*page));
     pages_.erase(id);
   }
+  // A rollback makes these pages unreachable, so it has nothing to restore in them.
+  if (!savepoints_.empty()) {
+    const auto first_record =
+        undo_log_.begin() + static_cast<std::ptrdiff_t>(savepoints_.back().undo_count);
+    const auto is_obsolete = [&](const UndoRecord& record) {
+      return std::ranges::binary_search(accesses, record.page, {}, &PageAccess::page);
+    };
+    undo_log_.erase(std::remove_if(first_record, undo_log_.end(), is_obsolete), undo_log_.end());
+  }
   return accesses;
 }
 

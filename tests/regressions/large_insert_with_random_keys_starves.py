@@ -1,7 +1,7 @@
-"""A transaction block that inserts over 16 MiB with random keys loses in every retry.
+"""A transaction block that inserts over 16 MiB with random keys lost in every retry.
 
-Such a block conflicts by page. Its retry reserves the leaves of the failed attempt, but generates
-other keys, and so writes other leaves. During each attempt, other clients insert one small row
+Such a block conflicts by page. Its retry reserved the leaves of the failed attempt, but generated
+other keys, and so wrote other leaves. During each attempt, other clients insert one small row
 each. --control uses a bigserial key.
 
 Depends on timing.

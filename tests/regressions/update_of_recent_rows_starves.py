@@ -1,4 +1,4 @@
-"""An UPDATE that also matches some newly inserted rows loses in every retry.
+"""An UPDATE that also matches some newly inserted rows lost in every retry.
 
 A billing run marks the unbilled charges of one of 20 regions, beside clients that only insert
 charges with serial keys. It retries at once on the same connection. In the control, it omits the

@@ -1,15 +1,15 @@
-"""LIM1, LIM24: a savepoint makes a load fail with 54000, far below the limits.
+"""LIM1, LIM24: a savepoint made a load fail with 54000, far below the limits.
 
 Trigger 1: 700,000 rows with random keys, about 3,900 pages, are inserted under one savepoint. An
 EXCEPTION clause, and each statement of a block with quorate.on_conflict = wait, also have one. Each
-further write of a spilled page counts as another page towards the limit of 262,144.
+further write of a spilled page counted as another page towards the limit of 262,144.
 
 Trigger 2: a transaction updates 30,000 pages under a savepoint, releases it, and then loads 120 MB
-with random keys into an empty table. The new pages are not spilled, and COMMIT counts them as redo
-on existing pages.
+with random keys into an empty table. The new pages were not spilled, and COMMIT counted them as
+redo on existing pages.
 
 Trigger 3: a transaction loads 120 MB into a new table, updates it under a savepoint, releases that
-and commits. The pages that the savepoint retained count in the same way.
+and commits. The pages that the savepoint retained counted in the same way.
 
 The control runs the same statements without these savepoints.
 """

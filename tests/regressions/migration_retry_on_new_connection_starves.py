@@ -1,4 +1,4 @@
-"""Every retry of a table swap gets 40001 beside an insert, if each has a new connection.
+"""Every retry of a table swap got 40001 beside an insert, if each had a new connection.
 
 --control retries on the same connection, which makes the insert wait.
 

@@ -1,13 +1,13 @@
-"""OPS15: after the upgrade, a test_decoding slot of 0.4.0 also shows unpublished tables.
+"""OPS15: after the upgrade, a test_decoding slot of 0.4.0 also showed unpublished tables.
 
-A consumer that copies the slot's changes into such a table then consumes its own rows. The fixture
+A consumer that copies the slot's changes into such a table then consumed its own rows. The fixture
 is a cluster of that release after:
 
     CREATE TABLE charges (id int); CREATE TABLE copies (data text);
     CREATE PUBLICATION p FOR TABLE charges;
     SELECT pg_create_logical_replication_slot('s', 'test_decoding');
 
---control filters the output, as the changelog says.
+--control filters the output.
 """
 import argparse
 

@@ -1,10 +1,10 @@
-"""TXN18, SCH10: a large DELETE of old rows gets 40001 from inserts of new rows on another writer.
+"""TXN18, SCH10: a large DELETE of old rows got 40001 from inserts of new rows on another writer.
 
 Trigger: writer-1 inserts rows into a table with an index on time. A transaction block on writer-2
 deletes 90,000 old rows by a fixed key range, far from the last leaves of the table and the index.
 For each entry it first searches its own shard, which is empty, so the search ends on the last leaf
-of writer-1's shard. Once the transaction has outgrown its buffer, it validates that leaf. An
-immediate retry commits.
+of writer-1's shard. Once the transaction has outgrown its buffer, it validated that leaf. An
+immediate retry committed.
 
 The control uses an ordinary index (shard_by_writer = off).
 Depends on timing.
