@@ -73,8 +73,8 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 - A backup chain of 0.4.0 continues incrementally after the upgrade, although the manual says that a new one starts.
 - With all disks at 0.7 s per write, a restarted writer commits nothing for 30 s. Bulk loads over a shared link of 300 Mbit/s end epochs.
 - With waiting, a bulk insert with deferred keys takes three times as long as in 0.4.0. A fetch or `COPY TO` whose volatile function reads a changed row gets `40001`.
-- `NOTIFY` seems to fix a `REPEATABLE READ` snapshot early, and the creation of the first `test_decoding` slot to move it.
-- The feed does not order `ADD COLUMN`, or a change of a replica identity or publication, after the open writes of the table.
+- `NOTIFY` seems to fix a `REPEATABLE READ` snapshot early.
+- Beside a schema change without a change record, the feed can send a write with the new definition before one with the old.
 - `restore --verify-only` accepts a time at which a page's redo does not apply.
 - A volatile function misses the commits before a `FETCH` if the cursor calls it only through a stable one.
 - With waiting, a one-shot `UPDATE` skips values of a `CYCLE` sequence. Senders of notifications that take 1.2 s run serially.

@@ -209,9 +209,22 @@ TEST_F(TableFreezerTest, OtherTransactionOfALoserNeitherDelaysAWriteNorFails) {
   EXPECT_THAT(migrator_->execute_query("COMMIT"), has_responses("COMMIT"));
 }
 
-TEST_F(TableFreezerTest, LateRetryDelaysNoWrite) {
+TEST_F(TableFreezerTest, LateRetryCommitsAndOtherStatementsDelayNoWrite) {
   lose_migration();
   loop_.advance(1000ms);
+  migrator_->run_statements("BEGIN; TABLE archive");
+  start_write();
+  ASSERT_TRUE(wait_for_write(100ms));
+  migrator_->run_statements("COMMIT");
+  migrator_->run_statements(fmt::format("BEGIN; {}", kCopyAndTruncate));
+  start_write();
+  EXPECT_THAT(migrator_->execute_query("COMMIT"), has_responses("COMMIT"));
+  expect_acknowledged_rows();
+}
+
+TEST_F(TableFreezerTest, RetryAfterFiveMinutesDelaysNoWrite) {
+  lose_migration();
+  loop_.advance(std::chrono::minutes(5));
   lose_migration();
 }
 
