@@ -58,7 +58,7 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 | Portals | `FETCH` from a bound but unexecuted `RETURNING` portal is described as `NoData`, or gets `0A000` |
 | Temporary tables | `TRUNCATE` and `DISCARD TEMP` succeed with a pending deferred foreign key check, where PostgreSQL gives `55006`. Updating 100,000 rows 100 times in one transaction gets `53200` |
 | Temporary tables | With 2,000 of them, `SELECT 1` takes 4 to 11 ms. With any, a cursor that calls a function can get `0A000` after a write |
-| Locks | Under `wait`, `FOR NO KEY UPDATE SKIP LOCKED` skips a row that is held `FOR KEY SHARE SKIP LOCKED`. One of 9,300 waiting transactions got `40001` without a fault. A `LOCK TABLE` that `ROLLBACK TO` has undone can still fail the commit |
+| Locks | One of 9,300 waiting transactions got `40001` without a fault. A `LOCK TABLE` that `ROLLBACK TO` has undone can still fail the commit |
 | Speed | Beside bulk loads, deletes, index builds and faults, 2% of short inserts with a serial key got `40001`, and five took 20 s |
 - Under `READ COMMITTED`, a cursor over a `STABLE` function that calls a volatile one gets `0A000` after any other statement.
 - Beside concurrent creations and drops of slots, about 20% of the writing statements that create a `test_decoding` slot got `40001`, although the slot then existed.
@@ -84,12 +84,11 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 
 - A table lock fails its open readers only when its holder ends. A `READ COMMITTED` reader that commits before the holder's rollback, or beside
   DDL that is rolled back, can form a cycle with that holder's reads. Rule B of the design review, a counter at the request, would close that.
-- `WITH HOLD` is computed before deferred triggers, `TRUNCATE` succeeds under the session's own open cursor, and a `CYCLE` sequence's key takes no lock with waiting. Each was seen once.
+- `WITH HOLD` is computed before deferred triggers, and `TRUNCATE` succeeds under the session's own open cursor. Each was seen once.
 - With 9,000 sessions that read old snapshots at once, half got `57P03` on a healthy cluster. That was seen once.
 - A restart of a sequence misses an open insert of a value that its client had fetched before, unless a default, trigger or lock ties the table to it.
 - The bodies of temporary functions count towards no memory limit, nor does the sum of all sessions' prepared statements.
 - A transaction that never commits disarms no guard, and neither does a waiting session beside a holder that does not wait.
-- With waiting, a statement that has a new unique key in each execution, and whose trigger reads a busy row, is repeated without a limit.
 - Pages that release 0.4.0 copied have no page bound (D7), and the bound ignores an unchosen entry at the same index.
 - `GenerationRegistry::store_entries` does not repeat a failed write.
 - An upgrade from 0.1.0 needs `force-restart` if two replicas lag and two WALs were truncated after their checkpoints.

@@ -25,4 +25,4 @@ the first of them.
 ## Test
 
 The script is in `tests/regressions`.
-`tests/known_issues/waiting_cursor_with_side_effect_starts_late.py` shows the remaining case.
+[A later fix](waiting-cursor-with-side-effect-starts-late.md) covers the side effects of a select list.

@@ -20,7 +20,7 @@ since, as with `CACHE 1`. The turn of an inserted key does not count, because a 
 ## Cost
 
 Such a re-execution takes one more round trip, and can skip values.
-A key from such a value needs a new claim in each execution; `sequence_key_makes_waiting_session_optimistic.py` is open.
+A key from such a value needs a new claim in each execution; see [its bug](sequence-key-makes-waiting-session-optimistic.md).
 
 ## Test
 

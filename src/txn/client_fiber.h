@@ -10,6 +10,7 @@
 namespace quorate {
 
 class ReadView;
+class RowWaiter;
 
 Failure make_no_quorum_error();
 
@@ -23,6 +24,10 @@ class ClientFiber {
   // body.
   void set_restartable_view(const ReadView* view) { restartable_view_ = view; }
   [[nodiscard]] const ReadView* get_restartable_view() const { return restartable_view_; }
+
+  // Null unless a transaction of the runner has waited for rows.
+  void set_row_waiter(const RowWaiter* waiter) { row_waiter_ = waiter; }
+  [[nodiscard]] const RowWaiter* get_row_waiter() const { return row_waiter_; }
 
   void set_interrupt(std::optional<Error> error);
 
@@ -101,6 +106,7 @@ class ClientFiber {
 
   Writer& writer_;
   const ReadView* restartable_view_ = nullptr;
+  const RowWaiter* row_waiter_ = nullptr;
   WaiterRef waiter_ = std::make_shared<Waiter>();
   std::optional<Error> interrupt_;
   // Set by the first kAdminShutdown, and kept by later interrupts.

@@ -18,7 +18,7 @@ using LockFunction = std::function<Result<bool>(SessionContext&, const LockName&
 constexpr unsigned kHalfKeyBits = 32;
 
 std::string_view get_mode_name(const LockRequest& request) {
-  return request.mode == LockMode::kShared ? "ShareLock" : "ExclusiveLock";
+  return is_shared_mode(request.mode) ? "ShareLock" : "ExclusiveLock";
 }
 
 LockName make_advisory_name(Arguments arguments) {

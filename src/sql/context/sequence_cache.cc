@@ -119,6 +119,11 @@ Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequenc
   context_.used_trees.record_counter_read(parameters.counter_key);
   State& state = use_state(sequence.id);
   CounterLog& log = get_log(sequence, parameters);
+  if (parameters.is_cyclic && context_.row_waiter != nullptr) {
+    context_.row_waiter->declare_cyclic_keys();
+    if (context_.row_waiter->is_in_statement() && !context_.is_one_shot())
+      log.record_statement_start();
+  }
   if (parameters.cache_size == 1) {
     if (context_.transaction != nullptr) context_.transaction->enforce_leaf_conflicts();
     TRY(preserve_order(log, parameters, state.range));

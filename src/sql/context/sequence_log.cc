@@ -56,6 +56,16 @@ void CounterLog::record_assignment(SequencePosition position) {
   ++next_assignment_index_;
 }
 
+void CounterLog::rewind_statement() {
+  if (!statement_start_index_) return;
+  next_value_index_ = *statement_start_index_;
+  has_unchecked_values_ = true;
+}
+
+void CounterLog::end_statement() {
+  if (std::exchange(statement_start_index_, std::nullopt)) discard_pending_values();
+}
+
 CounterLog& SequenceLog::get_counter_log(ObjectId sequence_id, std::string_view counter_key) {
   auto entry = std::ranges::lower_bound(entries_, counter_key, {}, &Entry::counter_key);
   if (entry == entries_.end() || entry->counter_key != counter_key) {
@@ -68,6 +78,18 @@ CounterLog& SequenceLog::get_counter_log(ObjectId sequence_id, std::string_view 
 void SequenceLog::rewind() {
   for (Entry& entry : entries_) {
     entry.log.rewind();
+  }
+}
+
+void SequenceLog::rewind_statement() {
+  for (Entry& entry : entries_) {
+    entry.log.rewind_statement();
+  }
+}
+
+void SequenceLog::end_statement() {
+  for (Entry& entry : entries_) {
+    entry.log.end_statement();
   }
 }
 

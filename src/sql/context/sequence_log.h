@@ -56,6 +56,15 @@ class CounterLog {
     has_unchecked_values_ = true;
   }
 
+  // Call before each repeat_value of a waiting statement whose next execution must repeat the
+  // value, because the following one can be in use.
+  void record_statement_start() {
+    if (!statement_start_index_) statement_start_index_ = next_value_index_;
+  }
+  // Starts another execution of that statement, which has not called setval.
+  void rewind_statement();
+  void end_statement();
+
  private:
   struct Assignment {
     SequencePosition position;
@@ -66,6 +75,7 @@ class CounterLog {
   std::vector<Assignment> assignments_;
   std::size_t next_value_index_ = 0;
   std::size_t next_assignment_index_ = 0;
+  std::optional<std::size_t> statement_start_index_;
   bool has_unchecked_values_ = false;
 };
 
@@ -77,6 +87,9 @@ class SequenceLog {
 
   // Starts another execution.
   void rewind();
+  // See those of CounterLog.
+  void rewind_statement();
+  void end_statement();
 
   // Fails with kSerializationFailure if the current execution has omitted a setval that an earlier
   // one made on a counter of catalog.

@@ -43,7 +43,8 @@ SessionLocks::~SessionLocks() {
   for (const auto& [key, lock] : locks_) {
     requests.push_back(lock.request);
   }
-  if (!requests.empty()) manager_.release_in_background(std::move(requests));
+  if (!requests.empty() || on_release_)
+    manager_.release_in_background(std::move(requests), std::move(on_release_));
 }
 
 Result<bool> SessionLocks::acquire_advisory_lock(const LockName& name, LockMode mode,
@@ -122,6 +123,13 @@ void SessionLocks::finish_session_release() {
 Result<RowLockOutcome> SessionLocks::try_lock_row(const TableSchema& table,
                                                   std::string_view row_key, LockMode mode) {
   using enum RowLockOutcome;
+  const TreeId tree = table.get_clustered_index().tree;
+  if (context_.row_waiter != nullptr) {
+    const std::optional<RowMode> turn_mode = context_.row_waiter->find_mode(tree, row_key);
+    if (mode == LockMode::kShared && turn_mode == RowMode::kKeyShare) mode = LockMode::kKeyShare;
+    if (mode == LockMode::kExclusive && turn_mode == RowMode::kNoKeyUpdate)
+      mode = LockMode::kNoKeyUpdate;
+  }
   const LockKey key(make_row_lock_name(table.id, row_key), mode);
   ExecutionState& execution = context_.transaction_state.execution;
   Transaction& transaction = *context_.transaction;
@@ -137,7 +145,6 @@ Result<RowLockOutcome> SessionLocks::try_lock_row(const TableSchema& table,
     return TRY(manager_.is_locked(transaction, {key.first, mode, owner_})) ? kLockedByOther
                                                                            : kAcquired;
   }
-  const TreeId tree = table.get_clustered_index().tree;
   const std::optional<std::string> row_value(
       TRY(transaction.get(tree, row_key, ReadMode::kUntracked)));
   const bool is_own_version = TRY(transaction.may_have_written(tree, row_key));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -33,6 +34,8 @@ class SessionLocks {
   SessionLocks& operator=(const SessionLocks&) = delete;
   // Releases all locks without suspending.
   ~SessionLocks();
+  // callback is called once the destruction has released all locks.
+  void set_release_callback(std::function<void()> callback) { on_release_ = std::move(callback); }
 
   // Returns false only if is_conditional is set and the lock is not available at once.
   Result<bool> acquire_advisory_lock(const LockName& name, LockMode mode, LockScope scope,
@@ -49,6 +52,7 @@ class SessionLocks {
   void record_outdated_search() { has_outdated_search_ = true; }
 
   [[nodiscard]] std::size_t get_transaction_lock_count() const { return transaction_locks_.size(); }
+  [[nodiscard]] bool has_locks() const { return !locks_.empty(); }
   // Releases all locks of the transaction but the first lock_count.
   void roll_back_to(std::size_t lock_count);
   // Undoes what the last execution of a one-shot transaction, or of a statement that waits for
@@ -106,6 +110,7 @@ class SessionLocks {
   std::vector<LockKey> unused_keys_;
   // Not released before the end of the waiting statement.
   std::set<LockKey> retained_keys_;
+  std::function<void()> on_release_;
   bool has_outdated_search_ = false;
   // Set once the locks are lost.
   std::optional<Error> loss_;

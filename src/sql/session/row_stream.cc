@@ -13,6 +13,7 @@
 #include "sql/context/role_scope.h"
 #include "sql/foreign_key/after_triggers.h"
 #include "sql/plan/privileges.h"
+#include "sql/plan_cache/output_split.h"
 #include "sql/plan_cache/plan_properties.h"
 #include "txn/conflict_error.h"
 #include "txn/waiting/waiting_statement.h"
@@ -114,8 +115,8 @@ void RowStream::open_lazily(SessionContext& context, std::shared_ptr<CachedPlan>
                             std::span<const Value> parameters,
                             std::shared_ptr<ResultDigest> digest) {
   CHECK(is_computed_by_fetch(*plan->plan));
-  assign_plan(context, std::move(plan), std::move(digest));
-  pending_parameters_.emplace(parameters.begin(), parameters.end());
+  assign_plan(context, plan, std::move(digest));
+  pending_plan_ = {std::move(plan), {parameters.begin(), parameters.end()}};
 }
 
 Result<void> RowStream::add_row(SessionContext& context, std::span<const Value> row) {
@@ -205,6 +206,35 @@ Result<void> RowStream::read_ahead() {
 }
 
 Result<bool> RowStream::try_buffer_without_side_effects() {
+  CHECK(pending_plan_.has_value());
+  BoundPlan query = *pending_plan_;
+  if (TRY(probe_remaining_rows())) return true;
+  const std::optional<OutputSplit> split = split_volatile_outputs(*query.plan);
+  if (!split) return false;
+  open_lazily(*context_, split->input_plan, query.parameters, /*digest=*/nullptr);
+  if (!TRY(probe_remaining_rows())) return false;
+  if (!required_role_id_) required_role_id_ = find_required_role_id(*context_, *query.plan->plan);
+  output_plan_ = std::make_unique<BoundPlan>(split->output_plan, std::move(query.parameters));
+  return true;
+}
+
+Result<void> RowStream::compute_output_row(std::span<const Value> input_row) {
+  std::vector<Value> parameters = output_plan_->parameters;
+  parameters.insert(parameters.end(), input_row.begin(), input_row.end());
+  // The locks of the routines do not belong to this row.
+  const absl::Cleanup restore_rows = [&frame = *context_->statement,
+                                      rows = std::exchange(context_->statement->locked_rows,
+                                                           nullptr)] { frame.locked_rows = rows; };
+  const auto leave_plan = enter_plan();
+  const ExecutionLease execution(output_plan_->plan);
+  TRY(execution->open(*context_, parameters));
+  const bool has_row = TRY(execution->advance());
+  CHECK(has_row, "an output plan has returned no row");
+  output_row_.assign(execution->get_row().begin(), execution->get_row().end());
+  return {};
+}
+
+Result<bool> RowStream::probe_remaining_rows() {
   context_->statement->probes_routines = true;
   Result<void> result = buffer_remaining_rows();
   context_->statement->probes_routines = false;
@@ -270,13 +300,23 @@ Result<void> RowStream::compute_rows(std::uint64_t row_limit) {
 }
 
 Result<void> RowStream::hold_remaining_rows() {
+  if (output_plan_) {
+    RowStream results;
+    while (const std::optional<std::span<const Value>> row = TRY(read_row())) {
+      TRY(results.add_row(*context_, *row));
+    }
+    close();
+    buffer_ = std::move(results.buffer_);
+  }
   TRY(compute_rows(kNoRowLimit));
   buffered_locks_.clear();
   return {};
 }
 
 void RowStream::close() {
-  pending_parameters_.reset();
+  pending_plan_.reset();
+  output_plan_.reset();
+  output_row_.clear();
   required_role_id_.reset();
   suspended_settings_.reset();
   was_suspended_ = false;
@@ -328,8 +368,8 @@ Result<bool> RowStream::advance_execution(const ExecutionLease& execution) {
   if (suspended_settings_) [[unlikely]] {
     check_replay_order();
   }
-  if (pending_parameters_) [[unlikely]] {
-    TRY(start_execution(*std::exchange(pending_parameters_, std::nullopt)));
+  if (pending_plan_) [[unlikely]] {
+    TRY(start_execution(std::exchange(pending_plan_, std::nullopt)->parameters));
   }
   const auto leave_plan = enter_plan();
   if (has_protected_snapshot_ && was_suspended_ && !digest_) [[unlikely]] {
@@ -347,6 +387,16 @@ Result<bool> RowStream::advance_execution(const ExecutionLease& execution) {
 // then.
 Result<std::optional<std::span<const Value>>> RowStream::read_buffered_row() {
   while (buffer_ && next_row_index_ < buffer_->rows.get_row_count()) {
+    if (output_plan_) [[unlikely]] {
+      if (is_computing_)
+        return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                          "a cursor cannot fetch from itself");
+      if (Result<void> result = compute_output_row(TRY(buffer_->rows.read_row(next_row_index_)));
+          !result) {
+        close_with_error(result.error());
+        break;
+      }
+    }
     bool is_skipped = false;
     for (const BufferedLock& lock :
          std::ranges::equal_range(buffered_locks_, next_row_index_, {}, &BufferedLock::row_index)) {
@@ -362,7 +412,9 @@ Result<std::optional<std::span<const Value>>> RowStream::read_buffered_row() {
       is_skipped = true;
     }
     const std::size_t row_index = next_row_index_++;
-    if (!is_skipped) return TRY(buffer_->rows.read_row(row_index));
+    if (is_skipped) continue;
+    if (output_plan_) return std::span<const Value>(output_row_);
+    return TRY(buffer_->rows.read_row(row_index));
   }
   if (buffered_error_) return Failure(*buffered_error_);
   return std::nullopt;

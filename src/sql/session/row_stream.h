@@ -43,7 +43,7 @@ class RowStream {
   void open_lazily(SessionContext& context, std::shared_ptr<CachedPlan> plan,
                    std::span<const Value> parameters, std::shared_ptr<ResultDigest> digest);
   // Returns whether the plan of open_lazily has yet to start.
-  [[nodiscard]] bool is_pending() const { return pending_parameters_.has_value(); }
+  [[nodiscard]] bool is_pending() const { return pending_plan_.has_value(); }
 
   // Fails with kFeatureNotSupported if the remaining rows are invalid with the current role or
   // settings. read_row and compute_rows call this.
@@ -64,7 +64,8 @@ class RowStream {
   Result<void> buffer_remaining_rows();
 
   // Like buffer_remaining_rows, but also calls the volatile routines that turn out to have no side
-  // effect. Returns false if a row needs one, and then closes the stream.
+  // effect. The side effects of a select list are left to read_row. Returns false if a row needs
+  // another one, and then closes the stream. Requires is_pending.
   Result<bool> try_buffer_without_side_effects();
 
   // Like buffer_remaining_rows for the next row_limit rows, but includes the rows with side
@@ -109,6 +110,11 @@ class RowStream {
     std::size_t total_bytes = 0;
   };
 
+  struct BoundPlan {
+    std::shared_ptr<CachedPlan> plan;
+    std::vector<Value> parameters;
+  };
+
   // Marks the plan as running until the result is destroyed.
   auto enter_plan();
   void assign_plan(SessionContext& context, std::shared_ptr<CachedPlan> plan,
@@ -117,6 +123,9 @@ class RowStream {
   void check_replay_order();
   [[nodiscard]] bool has_buffered_row() const;
   Result<void> read_ahead();
+  // Returns false, and closes the stream, if a row has a side effect.
+  Result<bool> probe_remaining_rows();
+  Result<void> compute_output_row(std::span<const Value> input_row);
   Result<void> fill_buffer(std::uint64_t row_limit = kNoRowLimit);
   Result<void> check_for_interrupt();
   // Requires buffer_.
@@ -129,7 +138,11 @@ class RowStream {
   SessionContext* context_ = nullptr;
   std::optional<ExecutionLease> execution_;
   // See is_pending.
-  std::optional<std::vector<Value>> pending_parameters_;
+  std::optional<BoundPlan> pending_plan_;
+  // If set, the buffer has the input of this OutputSplit::output_plan.
+  std::unique_ptr<const BoundPlan> output_plan_;
+  // Its last result.
+  std::vector<Value> output_row_;
   bool is_computing_ = false;
   std::uint64_t changed_row_count_ = 0;
 

@@ -13,9 +13,12 @@ namespace {
 // A one-shot transaction that needs other rows in each execution, as the consumer of a queue does,
 // would never keep up with its rivals. After this many claims it continues interactively.
 constexpr std::uint8_t kMaxOneShotClaimCount = 2;
-// One that cannot do so requests no further turns after this many, because a volatile key differs
-// in every execution.
+// One that cannot do so stops waiting for its new keys after this many, because a volatile key
+// differs in every execution. If it still needs other rows, it requests no further turns.
 constexpr std::uint8_t kFinalOneShotClaimCount = 8;
+// An interactive statement still waits for its new keys after this many executions, but is repeated
+// for one only if that key has changed.
+constexpr std::uint32_t kMaxNewKeyExecutionCount = 8;
 
 bool uses_named_row_locks(const CachedPlan& plan) {
   return plan.kind == StatementKind::kLocking &&
@@ -28,6 +31,7 @@ RowWaitOptions get_wait_options(SessionContext& context) {
           .lock_timeout = values.lock_timeout,
           .deadlock_timeout = values.deadlock_timeout,
           .is_one_shot = context.is_one_shot(),
+          .has_named_locks = context.find_locks() != nullptr && context.find_locks()->has_locks(),
           .list_lock_queues = [&context] {
             return context.shared.writer.locks.list_queues(*context.independent_runner);
           }};
@@ -42,6 +46,7 @@ bool depends_on_rows(const Result<void>& result) {
 // Returns result.
 Result<void> finish_waiting_statement(SessionContext& context, Result<void> result) {
   if (SessionLocks* locks = context.find_locks()) locks->end_waiting_statement();
+  context.transaction_state.sequence_log.end_statement();
   return result;
 }
 
@@ -120,6 +125,7 @@ Result<void> TransactionController::run_until_confirmed(absl::FunctionRef<Result
     if (SessionLocks* locks = context_.find_locks()) locks->restart_waiting_statement();
     undo_log_.roll_back_to(savepoint_index);
     prepared_statements.undo_changes();
+    state_.sequence_log.rewind_statement();
     context_.sequences.restore_current_values(sequence_values);
     context_.evaluation.random = random_state;
   };
@@ -129,7 +135,8 @@ Result<void> TransactionController::run_until_confirmed(absl::FunctionRef<Result
     prepared_statements.end_undo_log();
     undo_log_.forget_savepoint(savepoint_index);
   };
-  for (std::uint32_t conflict_count = 0;;) {
+  for (std::uint32_t conflict_count = 0, execution_count = 0;; ++execution_count) {
+    if (execution_count == kMaxNewKeyExecutionCount) context_.row_waiter->declare_volatile_keys();
     Result<void> result = execute();
     if (has_failed_in_wait(result)) return result;
     // NOWAIT fails like this on a row that has changed since the snapshot, also in a routine.
@@ -169,8 +176,10 @@ Result<void> TransactionController::acquire_one_shot_turns(std::uint8_t& claim_c
     return make_error(ErrorCode::kTransactionRollback, "the rows of the transaction keep changing");
   }
   claim_count = std::min<int>(claim_count + 1, kFinalOneShotClaimCount);
+  const bool lacks_only_keys = !waiter->has_volatile_keys() && !waiter->lacks_row_turns();
   const Result<bool> result = waiter->acquire_turns();
-  if (result && claim_count == kFinalOneShotClaimCount) waiter->stop_requests();
+  if (result && claim_count == kFinalOneShotClaimCount)
+    lacks_only_keys ? waiter->declare_volatile_keys() : waiter->stop_requests();
   // After a recovery of the writer, the next execution claims its rows again.
   if (result || result.error()->code == ErrorCode::kSerializationFailure) return {};
   return Failure(result.error());

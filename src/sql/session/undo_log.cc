@@ -115,8 +115,12 @@ struct LockEntry {
     turn_count = waiter == nullptr ? 0 : waiter->get_turn_count();
   }
   void roll_back(SessionParts parts) const {
-    if (SessionLocks* locks = parts.context.find_locks()) locks->roll_back_to(lock_count);
-    if (RowWaiter* waiter = parts.context.row_waiter) waiter->roll_back_to(turn_count);
+    RowWaiter* const waiter = parts.context.row_waiter;
+    if (SessionLocks* locks = parts.context.find_locks()) {
+      if (waiter != nullptr && !waiter->is_in_statement()) waiter->announce_release(turn_count);
+      locks->roll_back_to(lock_count);
+    }
+    if (waiter != nullptr) waiter->roll_back_to(turn_count);
   }
   static void reset_execution(SessionParts parts) {
     if (SessionLocks* locks = parts.context.find_locks()) locks->discard_execution();

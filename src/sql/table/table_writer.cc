@@ -364,7 +364,8 @@ Result<void> TableWriter::insert_encoded_row(StatementContext& context, std::spa
   TRY(fit_row(context));
   const IndexSchema& index = table_->get_clustered_index();
   Transaction& transaction = *context.transaction;
-  if (!is_generated) {
+  if (!is_generated || (context.row_waiter != nullptr && context.row_waiter->has_cyclic_keys() &&
+                        !index.columns.empty())) {
     request_row_turn(context, *table_, index, row_key_, RowMode::kNoKeyUpdate,
                      RowRequestKind::kNewKey);
   }

@@ -23,6 +23,7 @@ constexpr std::string_view kDisarmed;
 constexpr std::string_view kPropagated = "1";
 
 std::string make_guard_prefix(const GuardedRow& row) {
+  if (row.is_turn_guard) return encode(row.tree) + (row.is_key ? 'K' : 'R');
   return encode(row.tree) + (row.is_key ? 'k' : 'r');
 }
 
@@ -41,7 +42,17 @@ std::pair<TreeId, std::string> locate_guard(const GuardedRow& row) {
 }
 
 GuardedRow widen_to_tree(const GuardedRow& row) {
-  return {row.tree, row.is_key, GuardedRow::kAllRows};
+  return {row.tree, row.is_key, row.is_turn_guard, GuardedRow::kAllRows};
+}
+
+GuardedRow select_turn_guard(const GuardedRow& row) {
+  return {row.tree, row.is_key, /*is_turn_guard=*/true, row.hash};
+}
+
+// Only the commit of the guards is in doubt. The client's transaction writes nothing.
+Error convert_arming_error(Error error) {
+  if (error->code == ErrorCode::kOutcomeUnknown) error->code = ErrorCode::kUnavailable;
+  return error;
 }
 
 // Returns the keys of all guards of the tree of row.
@@ -109,9 +120,12 @@ std::span<const GuardedRow> LockGuards::RowList::compact_rows() {
 
 void LockGuards::record_lock(TreeId tree, std::string_view key, RowLockKind kind) {
   using enum RowLockKind;
-  RowList& rows = kind == kShare || kind == kKeyShare ? shared_rows_ : unguarded_rows_;
-  rows.add_row({tree, kind == kKeyShare || kind == kKeyUpdate,
-                make_row_lock_name(/*relation_id=*/0, key).key});
+  const GuardedRow row{.tree = tree,
+                       .is_key = kind == kKeyShare || kind == kKeyUpdate,
+                       .hash = make_row_lock_name(/*relation_id=*/0, key).key};
+  if (kind == kShare || kind == kKeyShare) return shared_rows_.add_row(row);
+  unguarded_rows_.add_row(row);
+  if (fiber_.get_row_waiter() != nullptr) turn_rows_.add_row(select_turn_guard(row));
 }
 
 void LockGuards::handle_rollback() {
@@ -127,12 +141,16 @@ bool LockGuards::arm_guards(PageTransaction& pages) {
   if (unguarded_rows_.is_empty() || failure_) return false;
   RowList rows = std::exchange(unguarded_rows_, {});
   if (Result<void> result = arm_rows(pages, rows.compact_rows()); !result) {
-    failure_ = std::move(result.error());
-    // Only the commit of the guards is in doubt. The client's transaction writes nothing.
-    if ((*failure_)->code == ErrorCode::kOutcomeUnknown)
-      (*failure_)->code = ErrorCode::kUnavailable;
+    failure_ = convert_arming_error(std::move(result.error()));
   }
   return true;
+}
+
+Result<void> LockGuards::arm_turn_guards(PageTransaction& pages) {
+  if (turn_rows_.is_empty()) return {};
+  TRY(arm_rows(pages, turn_rows_.compact_rows()).map_error(convert_arming_error));
+  turn_rows_ = {};
+  return {};
 }
 
 Result<void> LockGuards::arm_rows(PageTransaction& pages, std::span<const GuardedRow> rows) {
@@ -141,10 +159,12 @@ Result<void> LockGuards::arm_rows(PageTransaction& pages, std::span<const Guarde
     // No other transaction can lock a row of a tree that this one has created.
     if (pages.has_allocated(row.tree)) continue;
     if (!pages.waits_for_rows()) armed_rows_.add_row(row);
-    if (guarded_rows_.size() < kMaxRowsPerTree && row.hash != GuardedRow::kAllRows) {
+    if (!row.is_turn_guard && guarded_rows_.size() < kMaxRowsPerTree &&
+        row.hash != GuardedRow::kAllRows) {
       guarded_rows_.insert(row);
     }
-    if (expected_values_.contains(locate_guard(widen_to_tree(row))) ||
+    const Guard tree_guard = locate_guard(widen_to_tree(row));
+    if (expected_values_.contains(tree_guard) || optional_values_.contains(tree_guard) ||
         TRY(adopt_guard(pages.get_view(), row)) ||
         TRY(adopt_guard(pages.get_view(), widen_to_tree(row)))) {
       continue;
@@ -157,10 +177,10 @@ Result<void> LockGuards::arm_rows(PageTransaction& pages, std::span<const Guarde
 // Returns whether the execution now depends on an armed guard of row.
 Result<bool> LockGuards::adopt_guard(ReadView& view, const GuardedRow& row) {
   const Guard guard = locate_guard(row);
-  if (expected_values_.contains(guard)) return true;
+  if (expected_values_.contains(guard) || optional_values_.contains(guard)) return true;
   const PageRef leaf = TRY(find_position(view, guard.first, guard.second)).page.image;
   const std::string_view value = find_value(*leaf, guard.second).value_or(kDisarmed);
-  if (value != kDisarmed) expected_values_.emplace(guard, value);
+  if (value != kDisarmed) get_values(row).emplace(guard, value);
   return value != kDisarmed;
 }
 
@@ -191,8 +211,13 @@ Result<void> LockGuards::commit_guards(std::span<const GuardedRow> rows) {
     }
     return {};
   }));
-  expected_values_.merge(values);
+  get_values(rows.front()).merge(values);
   return {};
+}
+
+bool LockGuards::has_row_turns(const PageTransaction& pages) const {
+  const RowWaiter* const waiter = fiber_.get_row_waiter();
+  return pages.waits_for_rows() && waiter != nullptr && waiter->has_all_turns();
 }
 
 std::string LockGuards::make_unique_value() {
@@ -201,7 +226,8 @@ std::string LockGuards::make_unique_value() {
          encode(++services_.guard_value_count);
 }
 
-Result<void> LockGuards::disarm_guards(PageTransaction& target, GuardValues* renewed_values) {
+Result<void> LockGuards::disarm_guards(PageTransaction& target, bool includes_turn_guards,
+                                       GuardValues* renewed_values) {
   // A tree of guards that is unwritten in the view of target gets its first guard after the start
   // of target. That matters only if the execution has read the clock since.
   const bool may_ignore_unwritten_tree = !depends_on_order_ || renewed_values != nullptr;
@@ -214,12 +240,19 @@ Result<void> LockGuards::disarm_guards(PageTransaction& target, GuardValues* ren
       unwritten_tree = tree;
       continue;
     }
-    std::vector keys = {locate_guard(row).second, locate_guard(widen_to_tree(row)).second};
-    if (row.hash == GuardedRow::kAllRows)
-      keys = TRY(list_guard_keys(target, row, ReadMode::kValidated));
-    for (std::string& key : keys) {
-      TRY(disarm_guard(target, {tree, std::move(key)}, renewed_values));
-    }
+    TRY(disarm_row(target, row, renewed_values));
+    if (includes_turn_guards) TRY(disarm_row(target, select_turn_guard(row), renewed_values));
+  }
+  return {};
+}
+
+Result<void> LockGuards::disarm_row(PageTransaction& target, const GuardedRow& row,
+                                    GuardValues* renewed_values) {
+  std::vector keys = {locate_guard(row).second, locate_guard(widen_to_tree(row)).second};
+  if (row.hash == GuardedRow::kAllRows)
+    keys = TRY(list_guard_keys(target, row, ReadMode::kValidated));
+  for (std::string& key : keys) {
+    TRY(disarm_guard(target, {get_lock_guard_tree(row), std::move(key)}, renewed_values));
   }
   return {};
 }
@@ -250,7 +283,7 @@ Result<std::optional<std::pair<TreeId, PageId>>> LockGuards::add_to_attempt(
       return std::pair(tree, TRY(find_position(target.get_view(), tree, key)).page.id);
     }
   }
-  TRY(disarm_guards(target, /*renewed_values=*/nullptr));
+  TRY(disarm_guards(target, !has_row_turns(target), /*renewed_values=*/nullptr));
   return std::nullopt;
 }
 
@@ -261,7 +294,7 @@ Result<void> LockGuards::add_to_outdated_attempt(PageTransaction& target) {
     GuardValues renewed_values;
     TRY(Runner(services_).run_in_turn_of(fiber_, [&](PageTransaction& transaction) {
       renewed_values.clear();
-      return disarm_guards(transaction, &renewed_values);
+      return disarm_guards(transaction, !has_row_turns(target), &renewed_values);
     }));
     renewed_values.merge(expected_values_);
     expected_values_ = std::move(renewed_values);
@@ -291,11 +324,12 @@ bool is_lock_guard_tree(TreeId tree) {
 
 Result<void> erase_lock_guards(Transaction& transaction, TreeId tree) {
   for (const bool is_key : {false, true}) {
-    const GuardedRow rows{tree, is_key};
-    std::vector<std::string> keys = TRY(list_guard_keys(transaction, rows, ReadMode::kSnapshot));
-    keys.push_back(make_guard_prefix(rows));
-    for (const std::string& key : keys) {
-      TRY(transaction.erase(get_lock_guard_tree(rows), key));
+    for (const GuardedRow& rows : {GuardedRow{tree, is_key}, select_turn_guard({tree, is_key})}) {
+      std::vector<std::string> keys = TRY(list_guard_keys(transaction, rows, ReadMode::kSnapshot));
+      keys.push_back(make_guard_prefix(rows));
+      for (const std::string& key : keys) {
+        TRY(transaction.erase(get_lock_guard_tree(rows), key));
+      }
     }
   }
   return {};

@@ -10,6 +10,10 @@
 // its row, and the exclusive holder commits only if its guards are unchanged (W14). A guard stays
 // armed after its holder has ended, so only alternating shared and exclusive holders write it. See
 // journal/bugs/shared-lock-passes-open-update.md.
+//
+// That order is also wrong if a protected read of the exclusive holder has missed a commit (Q4),
+// which the shared holder may have seen. For that case each row has a *turn guard* too, which only
+// the shared locks without row turns disarm.
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
@@ -35,6 +39,7 @@ struct GuardedRow {
 
   TreeId tree = PageId::kNone;
   bool is_key = false;
+  bool is_turn_guard = false;
   std::uint64_t hash = kAllRows;
 
   auto operator<=>(const GuardedRow&) const = default;
@@ -54,6 +59,13 @@ class LockGuards {
   // Arms a guard for each exclusive lock so far. pages is the execution. Returns whether there was
   // a new lock. Can suspend. A failure is reported by the functions that precede the commit.
   bool arm_guards(PageTransaction& pages);
+
+  // Arms a turn guard for each exclusive lock so far. Call before a protected read. Can suspend.
+  Result<void> arm_turn_guards(PageTransaction& pages);
+  // Returns whether require_turn_guards would add a guard.
+  [[nodiscard]] bool has_optional_turn_guards() const { return !optional_values_.empty(); }
+  // Makes the commit validate the turn guards so far. Call when a protected read is outdated.
+  void require_turn_guards() { expected_values_.merge(std::exchange(optional_values_, {})); }
 
   [[nodiscard]] bool has_guards() const { return !expected_values_.empty(); }
   // Returns whether arm_guards has found a guard that the view of the execution lacks.
@@ -86,10 +98,20 @@ class LockGuards {
   using GuardValues = absl::btree_map<Guard, std::string>;
 
   Result<void> arm_rows(PageTransaction& pages, std::span<const GuardedRow> rows);
+  // The guards of a row are added to optional_values_ if it is_turn_guard, or else
+  // expected_values_.
+  GuardValues& get_values(const GuardedRow& row) {
+    return row.is_turn_guard ? optional_values_ : expected_values_;
+  }
   Result<bool> adopt_guard(ReadView& view, const GuardedRow& row);
   Result<void> commit_guards(std::span<const GuardedRow> rows);
+  // Returns whether the execution, which pages belongs to, has the turn of each shared lock.
+  [[nodiscard]] bool has_row_turns(const PageTransaction& pages) const;
   // If renewed_values is set, an unchanged guard of this execution gets a new value instead.
-  Result<void> disarm_guards(PageTransaction& target, GuardValues* renewed_values);
+  Result<void> disarm_guards(PageTransaction& target, bool includes_turn_guards,
+                             GuardValues* renewed_values);
+  Result<void> disarm_row(PageTransaction& target, const GuardedRow& row,
+                          GuardValues* renewed_values);
   Result<void> disarm_guard(PageTransaction& target, const Guard& guard,
                             GuardValues* renewed_values);
   // Requires the writer's lock.
@@ -103,7 +125,10 @@ class LockGuards {
   absl::btree_set<GuardedRow> guarded_rows_;
   // Those that arm_guards has covered since the last rollback. Row turns make that needless.
   RowList armed_rows_;
+  // The exclusive locks since the last arm_turn_guards.
+  RowList turn_rows_;
   GuardValues expected_values_;
+  GuardValues optional_values_;
   std::size_t arming_count_ = 0;
   bool depends_on_order_ = false;
   std::optional<Error> failure_;

@@ -53,7 +53,7 @@ LockManager::LockManager(EventLoop& loop, TransactionManager& manager)
 
 Result<bool> LockManager::acquire_lock(TransactionRunner& runner, LockRequest& request,
                                        const LockOptions& options) {
-  if (request.name.kind != LockKind::kRow || request.mode == LockMode::kShared) {
+  if (request.name.kind != LockKind::kRow || is_shared_mode(request.mode)) {
     return request_lock(runner, request, options);
   }
   // All idle workers of a queue find the same first row. If each waited for the commit that refuses
@@ -187,9 +187,12 @@ void LockManager::release_locks(std::vector<LockRequest> requests) {
   }
 }
 
-void LockManager::release_in_background(std::vector<LockRequest> requests) {
-  retry_in_background([this, requests = std::move(requests)] {
-    return erase_requests(*manager_.create_runner(), requests);
+void LockManager::release_in_background(std::vector<LockRequest> requests,
+                                        std::function<void()> on_release) {
+  retry_in_background([this, requests = std::move(requests), on_release = std::move(on_release)] {
+    Result<void> result = erase_requests(*manager_.create_runner(), requests);
+    if (result && on_release) on_release();
+    return result;
   });
 }
 

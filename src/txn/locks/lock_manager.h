@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <optional>
 #include <set>
 #include <vector>
@@ -54,8 +55,9 @@ class LockManager {
 
   // Returns once the requests are erased, or if that fails, continues in the background.
   void release_locks(std::vector<LockRequest> requests);
-  // Does not suspend.
-  void release_in_background(std::vector<LockRequest> requests);
+  // Does not suspend. on_release, if set, is called on the loop once the requests are erased.
+  void release_in_background(std::vector<LockRequest> requests,
+                             std::function<void()> on_release = nullptr);
 
   // Fails with kAdminShutdown if the requests of writer_epoch may have been erased by others. After
   // a success, an execution in progress can commit only before they are (N2).

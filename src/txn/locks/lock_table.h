@@ -18,7 +18,13 @@ namespace quorate {
 // The values of the advisory kinds are those of pg_locks.objsubid.
 enum class LockKind : std::uint8_t { kRow = 0, kAdvisoryBigint = 1, kAdvisoryPair = 2, kTable = 3 };
 
-enum class LockMode : std::uint8_t { kShared, kExclusive };
+// The last two are only for the rows of sessions that wait. They are compatible with each other,
+// and otherwise count as the first two.
+enum class LockMode : std::uint8_t { kShared, kExclusive, kKeyShare, kNoKeyUpdate };
+
+[[nodiscard]] constexpr bool is_shared_mode(LockMode mode) {
+  return mode == LockMode::kShared || mode == LockMode::kKeyShare;
+}
 
 struct LockName {
   LockKind kind = LockKind::kRow;
@@ -50,8 +56,10 @@ struct LockRequest {
   std::uint64_t position = 0;
 
   [[nodiscard]] bool conflicts_with(const LockRequest& other) const {
-    return owner != other.owner &&
-           (mode == LockMode::kExclusive || other.mode == LockMode::kExclusive);
+    if (owner == other.owner) return false;
+    if (mode == LockMode::kKeyShare || other.mode == LockMode::kKeyShare)
+      return mode == LockMode::kExclusive || other.mode == LockMode::kExclusive;
+    return mode != LockMode::kShared || other.mode != LockMode::kShared;
   }
 };
 

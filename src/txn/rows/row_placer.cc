@@ -158,6 +158,10 @@ Result<void> RowPlacer::check_protected_read(const KeyRead& read, PageTransactio
     PROBE("row_turns.optimistic_change");
     return record_conflict(read.tree, *leaf);
   }
+  if (LockGuards& guards = transaction_.get_guards();
+      guards.has_optional_turn_guards() && TRY(find_changed_key(read, target))) {
+    guards.require_turn_guards();
+  }
   return repeats_reads_ ? read.validate_in(target) : Result<void>();
 }
 

@@ -73,6 +73,7 @@ Result<void> RowTransaction::finish_statement() {
       TRY(confirm_statement());
     }
   }
+  if (moves_for_each_statement()) TRY(guards_.arm_turn_guards(*pages_));
   first_read_of_statement_ = reads_.get_next_number();
   return {};
 }
@@ -134,7 +135,10 @@ Result<void> RowTransaction::confirm_statement() {
 }
 
 bool RowTransaction::has_buffered_work() {
-  const auto is_checked = [](const KeyRead& read) { return read.mode > ReadMode::kSnapshot; };
+  // pages_ validates the leaf of a read that was protected only after its statement.
+  const auto is_checked = [&](const KeyRead& read) {
+    return read.mode > ReadMode::kSnapshot || (read.is_protected && pages_->has_pages());
+  };
   return is_buffering_ &&
          (writes_.get_write_count() > 0 || std::ranges::any_of(get_reads(), is_checked));
 }

@@ -75,6 +75,11 @@ void RowTurns::release_claim(ClaimId id) {
   tickets_.erase(ticket);
 }
 
+void RowTurns::announce_release(ClaimId id) {
+  if (const auto ticket = tickets_.find(id); ticket != tickets_.end())
+    ticket->second.is_release_announced = true;
+}
+
 void RowTurns::release_after(AttemptRef attempt, std::vector<ClaimId> ids) {
   deferred_releases_.emplace_back(std::move(attempt), std::move(ids));
 }
@@ -108,8 +113,8 @@ std::vector<QueuedRowClaim> RowTurns::list_conflicting_turns(Slot slot,
   for (const auto& [id, ticket] : tickets_) {
     const RowClaim& other = ticket.claim;
     const bool is_own = slot == writer_.get_slot() && other.owner == claim.owner;
-    if (!other.is_held || is_own || other.relation_id != claim.relation_id ||
-        !are_in_conflict(other, claim)) {
+    if (!other.is_held || ticket.is_release_announced || is_own ||
+        other.relation_id != claim.relation_id || !are_in_conflict(other, claim)) {
       continue;
     }
     has_row |= other.row == claim.row;

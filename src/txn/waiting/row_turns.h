@@ -36,6 +36,8 @@ class RowTurns {
   // wait for the turn.
   ClaimId place_claim(RowClaim claim, WaitList& waiters);
   void release_claim(ClaimId id);
+  // From now on, poll_held_rows omits the claim, so a conditional request waits for its release.
+  void announce_release(ClaimId id);
   // Releases the claims once attempt is decided, so that the next holders see its outcome.
   void release_after(AttemptRef attempt, std::vector<ClaimId> ids);
 
@@ -72,6 +74,7 @@ class RowTurns {
     std::bitset<kReplicaCount> refusals;
     bool is_contested = false;
     bool is_queued = false;
+    bool is_release_announced = false;
     // When the claim was last sent.
     std::uint64_t send_tick = 0;
     // See poll_held_rows.

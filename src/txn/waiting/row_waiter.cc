@@ -48,6 +48,7 @@ RowWaiter::RowWaiter(TransactionServices& services, ClientFiber& fiber, Transact
     : services_(services), fiber_(fiber), runner_(runner) {
   const MonitorScope lock = services.writer.acquire_lock();
   owner_ = services.row_turns.create_owner();
+  fiber.set_row_waiter(this);
   services.writer.get_optimistic_writes().enable_recording();
 }
 
@@ -166,7 +167,7 @@ void RowWaiter::begin_statement(WaitingStatement* statement) {
 }
 
 void RowWaiter::end_statement() {
-  is_in_statement_ = has_refusal_ = false;
+  is_in_statement_ = has_refusal_ = has_volatile_keys_ = false;
   statement_ = nullptr;
   for (const Request& request : requests_) {
     const auto entry = claims_.find(request.row);
@@ -228,10 +229,13 @@ RowWaiter::ClaimId RowWaiter::find_claim(const Request& request) const {
   return index == entry->second.size() ? 0 : entry->second.at(index);
 }
 
-bool RowWaiter::lacks_turns() const {
+bool RowWaiter::lacks_turns(bool includes_new_keys) const {
+  const auto lacks_claim = [&](const Request& request) {
+    return (includes_new_keys || request.kind != RowRequestKind::kNewKey) &&
+           find_claim(request) == 0;
+  };
   return has_lost_epoch() ||
-         std::ranges::any_of(std::span(requests_).subspan(granted_count_),
-                             [&](const Request& request) { return find_claim(request) == 0; });
+         std::ranges::any_of(std::span(requests_).subspan(granted_count_), lacks_claim);
 }
 
 Result<bool> RowWaiter::acquire_turns() {
@@ -288,7 +292,8 @@ Result<bool> RowWaiter::wait_for_turns(const RowWaitOptions& options) {
       placed_count = std::min(placed_count + std::exchange(window, 2 * window), requests_.size());
       for (Request& request : std::span(requests_).first(placed_count).subspan(granted_count_)) {
         if (find_claim(request) != 0) continue;
-        if (!std::exchange(request.has_new_claim, true)) ++new_claim_count_;
+        const bool is_volatile = has_volatile_keys_ && request.kind == RowRequestKind::kNewKey;
+        if (!is_volatile && !std::exchange(request.has_new_claim, true)) ++new_claim_count_;
         claims_[request.row].at(static_cast<std::size_t>(request.mode)) =
             services_.row_turns.place_claim({.row = request.row,
                                              .mode = request.mode,
@@ -374,12 +379,20 @@ Result<RowWaiter::WaitOutcome> RowWaiter::wait_for_turn(const RowWaitOptions& op
 // The replicas answer at different times, so a cycle counts only if a second search finds the same
 // waits.
 Result<bool> RowWaiter::is_deadlock_victim(const RowWaitOptions& options) {
+  // A cycle needs a lock of this session for which another one waits. Without these two tests, a
+  // queue would take quadratic time.
+  if (!options.has_named_locks && turns_.empty() && granted_count_ == 0) return false;
+  const SessionId session{services_.writer.get_slot(), options.process_id};
+  const auto is_own_turn = [&](const QueuedRowClaim& queued) {
+    return queued.is_granted && SessionId{queued.slot, queued.claim.process_id} == session;
+  };
   const auto find_cycle = [&]() -> Result<std::vector<std::uint64_t>> {
     const auto claims = TRY(runner_.list_row_claims(/*is_contended_only=*/true));
     const MonitorScope unlocked(nullptr);
+    if (!options.has_named_locks && std::ranges::none_of(*claims, is_own_turn))
+      return std::vector<std::uint64_t>();
     const std::vector<LockQueue> queues = TRY(options.list_lock_queues());
-    return WaitGraph(*claims, queues)
-        .find_deadlock({services_.writer.get_slot(), options.process_id});
+    return WaitGraph(*claims, queues).find_deadlock(session);
   };
   const std::vector<std::uint64_t> cycle = TRY(find_cycle());
   return !cycle.empty() && cycle == TRY(find_cycle());
@@ -452,26 +465,39 @@ void RowWaiter::roll_back_to(std::size_t turn_count) {
   release_claims(ids);
 }
 
-void RowWaiter::end_transaction() {
+std::vector<RowWaiter::ClaimId> RowWaiter::list_claim_ids(std::size_t turn_count) const {
   std::vector<ClaimId> ids;
-  for (const Turn& turn : turns_) {
+  for (const Turn& turn : std::span(turns_).subspan(std::min(turn_count, turns_.size()))) {
     ids.push_back(turn.claim_id);
   }
   for (const auto& [row, claims] : claims_) {
     std::ranges::remove_copy(claims, std::back_inserter(ids), 0);
   }
-  if (const AttemptRef attempt = std::exchange(attempt_, nullptr);
-      attempt && attempt->is_undecided()) {
-    const MonitorScope lock = services_.writer.acquire_lock();
-    services_.row_turns.release_after(attempt, std::move(ids));
-  } else {
-    release_claims(ids);
+  return ids;
+}
+
+void RowWaiter::announce_release(std::size_t turn_count) {
+  const MonitorScope lock = services_.writer.acquire_lock();
+  for (const ClaimId id : list_claim_ids(turn_count)) {
+    services_.row_turns.announce_release(id);
   }
+}
+
+std::function<void()> RowWaiter::detach_turns() {
+  std::vector<ClaimId> ids = list_claim_ids(0);
   turns_.clear();
   claims_.clear();
   earlier_modes_.clear();
-  is_stopped_ = false;
+  is_stopped_ = has_cyclic_keys_ = false;
   end_statement();
+  return [&services = services_, attempt = std::exchange(attempt_, nullptr), ids = std::move(ids)] {
+    if (ids.empty()) return;
+    const MonitorScope lock = services.writer.acquire_lock();
+    if (attempt && attempt->is_undecided()) return services.row_turns.release_after(attempt, ids);
+    for (const ClaimId id : ids) {
+      services.row_turns.release_claim(id);
+    }
+  };
 }
 
 }  // namespace quorate

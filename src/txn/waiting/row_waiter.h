@@ -35,6 +35,7 @@ struct RowWaitOptions {
   Duration lock_timeout{};
   Duration deadlock_timeout{};
   bool is_one_shot = false;
+  bool has_named_locks = false;
   // For deadlocks that include named locks.
   std::function<Result<std::vector<LockQueue>>()> list_lock_queues;
 };
@@ -83,7 +84,18 @@ class RowWaiter {
   Result<void> run_with_wait_handler(absl::FunctionRef<Result<void>()> execute);
 
   // Returns whether the execution has used a row of which it did not have the turn at its start.
-  [[nodiscard]] bool has_unconfirmed_turns() const { return has_new_turn() || lacks_turns(); }
+  [[nodiscard]] bool has_unconfirmed_turns() const {
+    return has_new_turn() || lacks_turns(!has_volatile_keys_);
+  }
+  // Returns whether it lacks the turn of a request other than kNewKey.
+  [[nodiscard]] bool lacks_row_turns() const { return lacks_turns(/*includes_new_keys=*/false); }
+  // Declares that the statement inserts other keys in each execution. For the rest of it,
+  // has_unconfirmed_turns and has_all_turns ignore kNewKey requests, as they do generated keys.
+  void declare_volatile_keys() { has_volatile_keys_ = true; }
+  [[nodiscard]] bool has_volatile_keys() const { return has_volatile_keys_; }
+  // Declares that the transaction has used a CYCLE sequence, so its generated keys need turns too.
+  void declare_cyclic_keys() { has_cyclic_keys_ = true; }
+  [[nodiscard]] bool has_cyclic_keys() const { return has_cyclic_keys_; }
   // Returns whether a wait of the execution has failed, and no rollback has followed.
   [[nodiscard]] bool has_failed_wait() const { return has_failed_wait_; }
   // Waits for the turn of each request, in order, and until the writer has applied the commits of
@@ -105,7 +117,9 @@ class RowWaiter {
   // Makes the rest of the transaction optimistic. It keeps the turns that it has.
   void stop_requests();
   // Returns whether the transaction has the turn of every row that it has used (Q4).
-  [[nodiscard]] bool has_all_turns() const { return !is_stopped_ && !lacks_turns(); }
+  [[nodiscard]] bool has_all_turns() const {
+    return !is_stopped_ && !lacks_turns(!has_volatile_keys_);
+  }
 
   // Includes the requests of the current statement.
   [[nodiscard]] std::size_t get_turn_count() const {
@@ -116,7 +130,13 @@ class RowWaiter {
   void roll_back_to(std::size_t turn_count);
   // Call for each attempt of the transaction. Its turns last until the last one is decided.
   void record_attempt(std::shared_ptr<const Attempt> attempt) { attempt_ = std::move(attempt); }
-  void end_transaction();
+  void end_transaction() { detach_turns()(); }
+  // Ends the transaction, but keeps its turns until the result is called, on any thread. That may
+  // follow the destruction of this object.
+  [[nodiscard]] std::function<void()> detach_turns();
+  // Call before releasing the named locks that end with the turns after the first turn_count. A
+  // session that gets one of those locks then finds no such row held.
+  void announce_release(std::size_t turn_count);
 
  private:
   using ClaimId = std::uint64_t;
@@ -146,7 +166,7 @@ class RowWaiter {
 
   [[nodiscard]] bool has_lost_epoch() const;
   [[nodiscard]] bool has_new_turn() const { return new_claim_count_ > 0; }
-  [[nodiscard]] bool lacks_turns() const;
+  [[nodiscard]] bool lacks_turns(bool includes_new_keys = true) const;
   [[nodiscard]] bool is_refused(const Request& request) const;
   // Returns the weakest claim of the statement that suffices for request, or zero.
   [[nodiscard]] ClaimId find_claim(const Request& request) const;
@@ -158,6 +178,8 @@ class RowWaiter {
   // Releases the claims of the statement that its first request_count requests do not need.
   void retain_claims(std::size_t request_count);
   void release_claims(std::span<const ClaimId> ids);
+  // Returns the claims of the current statement, and of the turns after the first turn_count.
+  [[nodiscard]] std::vector<ClaimId> list_claim_ids(std::size_t turn_count) const;
 
   TransactionServices& services_;
   ClientFiber& fiber_;
@@ -188,6 +210,8 @@ class RowWaiter {
   bool is_in_statement_ = false;
   bool is_stopped_ = false;
   bool has_row_lock_ = false;
+  bool has_volatile_keys_ = false;
+  bool has_cyclic_keys_ = false;
   bool has_failed_wait_ = false;
   // A request of the statement has been refused, and one of the execution since its last rollback.
   bool has_refusal_ = false;

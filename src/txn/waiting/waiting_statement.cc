@@ -137,7 +137,7 @@ Result<bool> WaitingStatement::needs_current_snapshot() const {
 
 Result<bool> WaitingStatement::confirm_execution() {
   rows_.reads_.end_read();
-  const bool has_new_turns = waiter_.has_unconfirmed_turns();
+  const bool has_new_turns = waiter_.has_unconfirmed_turns() || waiter_.has_volatile_keys();
   // As in PostgreSQL, the outermost statement itself keeps the snapshot of its start.
   const bool compares_nested_reads = may_precede_holder();
   ReadScope scope = ReadScope::kNone;
@@ -190,7 +190,7 @@ Result<void> WaitingStatement::prepare_side_effect() {
     is_protectable_ = true;
   }
   options_.is_repeatable = rows_.waiting_.is_in_repeatable_statement = false;
-  if (!waiter_.has_unconfirmed_turns()) return {};
+  if (!waiter_.has_unconfirmed_turns() && !waiter_.has_volatile_keys()) return {};
   // The rest of a nested statement can precede the commit of a holder too.
   is_protectable_ = false;
   TRY(confirm_execution());

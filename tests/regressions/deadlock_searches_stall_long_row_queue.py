@@ -1,12 +1,11 @@
-"""WAIT2, WAIT1, LIM6: a queue of 4,000 sessions on one row almost stops, although its holder has
+"""WAIT2, WAIT1, LIM6: a queue of 4,000 sessions on one row almost stopped, although its holder had
 committed.
 
 Trigger: with quorate.on_conflict = wait, a transaction holds a row for 5 s while SESSION_COUNT
 sessions of another writer wait for it. Each of them commits as soon as its UPDATE returns. Every
-waiter searches the whole queue for a deadlock once a second, which takes all of the writer's CPU.
+waiter searched the whole queue for a deadlock once a second, which took all of the writer's CPU.
 
 The control sets deadlock_timeout to one hour.
-Depends on timing.
 """
 import base64
 import collections

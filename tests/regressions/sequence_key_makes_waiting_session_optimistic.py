@@ -1,12 +1,10 @@
-"""WAIT1: a one-shot insert of a nextval key gives 40001 to another waiting session.
+"""WAIT1: a one-shot insert of a nextval key gave 40001 to another waiting session.
 
 All sessions have quorate.on_conflict = wait. A one-shot REPEATABLE READ transaction updates a row
-and inserts a key from nextval. Each execution gets a new key, so it stops taking locks after eight.
-A READ COMMITTED block that has read the updated row after its own first write then fails.
+and inserts a key from nextval. Each execution gets a new key, so it took no locks after eight.
+A READ COMMITTED block that has read the updated row after its own first write then failed.
 
 Trigger: other sessions use the sequence meanwhile. --control gives them another sequence.
-
-Depends on timing.
 """
 import argparse
 import threading
