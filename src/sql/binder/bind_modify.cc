@@ -12,6 +12,7 @@
 #include "sql/binder/binding_trace.h"
 #include "sql/binder/new_row.h"
 #include "sql/binder/transition_tables.h"
+#include "sql/catalog/partitions.h"
 #include "sql/parser/parser.h"
 
 namespace quorate::binder {
@@ -308,6 +309,41 @@ Result<BoundQuery> finish_search(StatementState& state, Search search,
                         make_node(std::move(search.modify), std::move(search.root)));
 }
 
+bool has_before_update_row_trigger(const Catalog& catalog, const TableSchema& table) {
+  const auto precedes_update = [](const TriggerSchema& trigger) {
+    return trigger.is_before && trigger.is_for_each_row && trigger.has_event(TriggerEvent::kUpdate);
+  };
+  return std::ranges::any_of(list_table_hierarchy(catalog, table), [&](const TableSchema* member) {
+    return std::ranges::any_of(member->triggers, precedes_update);
+  });
+}
+
+// As in PostgreSQL, an UPDATE assigns a generated column only if it names it or one of its inputs,
+// or if a trigger can change an input.
+void unmark_unaffected_generated_columns(const Catalog& catalog, const ast::Update& update,
+                                         Modify& modify) {
+  const TableSchema& table = *modify.table;
+  if (std::ranges::none_of(table.columns, &ColumnSchema::is_generated) ||
+      has_before_update_row_trigger(catalog, table)) {
+    return;
+  }
+  const Slot first_slot = modify.new_row.first_slot;
+  plan::SlotSet named_slots;
+  for (const ast::Assignment& assignment : update.assignments) {
+    for (const ast::ColumnName& column : assignment.columns) {
+      if (const auto index = table.find_column(column.name))
+        named_slots.insert(first_slot + *index);
+    }
+  }
+  const auto is_named = [&](Slot slot) { return named_slots.contains(slot); };
+  for (const plan::Assignment& assignment : modify.new_row.assignments) {
+    const Slot index = assignment.slot - first_slot;
+    if (!table.columns[index].is_generated()) continue;
+    modify.updated_columns[index] = is_named(assignment.slot) ||
+                                    std::ranges::any_of(get_read_slots(assignment.value), is_named);
+  }
+}
+
 }  // namespace
 
 Result<const TableSchema*> resolve_target(StatementState& state, const ast::QualifiedName& name,
@@ -362,6 +398,7 @@ Result<BoundQuery> bind_update(StatementState& state, const Scope& outer,
     search.scope.tables[0].columns[column_index].slot = assignment.slot;
     if (modify.updated_columns[column_index]) add_read_slots(assignment.value, search.read_slots);
   }
+  unmark_unaffected_generated_columns(*state.context.catalog, update, modify);
   return finish_search(state, std::move(search), update.returning);
 }
 
