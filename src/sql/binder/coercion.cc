@@ -223,6 +223,19 @@ Result<Value> check_domain(const Call& call) {
   return call.arguments[0];
 }
 
+// Returns whether a view of syntax version 1 has value, a literal that type would read differently.
+bool ignores_typmod(StatementState& state, const Expression& value, Type type) {
+  const auto* constant = value.get_if<plan::Constant>();
+  if (state.get_view() == nullptr || constant == nullptr || constant->value.is_null()) return false;
+  EvaluationContext& context = state.context.evaluation;
+  const auto read_as = [&](Type target) {
+    const std::optional<Cast> cast = find_cast(value.type, target, CastContext::kImplicit);
+    const Result<Value> result = cast ? cast->apply(constant->value, context) : Value();
+    return result && !result->is_null() ? format_value(type.id, *result, context) : "";
+  };
+  return read_as(type) != read_as({type.id}) && state.uses_first_syntax_version();
+}
+
 // Releases up to 0.4.0 truncated the elements of a literal that was cast to an array of a domain.
 // Returns whether expression is a literal that only their stored definitions can have.
 bool is_legacy_overlong_literal(const StatementState& state, const Expression& expression,
@@ -255,7 +268,9 @@ Result<Expression> coerce_to_base_type(StatementState& state, Expression express
   } else if (domain.typmod != kNoTypmod && find_element_domain(state, domain) &&
              (source == TypeId::kUnknown ||
               get_type_info(source).category == TypeCategory::kString) &&
-             !is_legacy_overlong_literal(state, expression, domain, cast_context)) {
+             !is_legacy_overlong_literal(state, expression, domain, cast_context) &&
+             !(get_scalar_type(domain.id) == TypeId::kInterval &&
+               ignores_typmod(state, expression, domain))) {
     const int position = expression.position;
     return locate_error(position, apply_cast(state, std::move(expression), domain, cast_context));
   }
@@ -276,19 +291,6 @@ Result<Expression> coerce_to_domain(StatementState& state, Expression expression
       TRY(coerce_to_base_type(state, std::move(expression), domain, cast_context)));
   expression.position = position;
   return expression;
-}
-
-// Returns whether a view of syntax version 1 has value, a literal that type would read differently.
-bool ignores_typmod(StatementState& state, const Expression& value, Type type) {
-  const auto* constant = value.get_if<plan::Constant>();
-  if (state.get_view() == nullptr || constant == nullptr || constant->value.is_null()) return false;
-  EvaluationContext& context = state.context.evaluation;
-  const auto read_as = [&](Type target) {
-    const std::optional<Cast> cast = find_cast(value.type, target, CastContext::kImplicit);
-    const Result<Value> result = cast ? cast->apply(constant->value, context) : Value();
-    return result && !result->is_null() ? format_value(type.id, *result, context) : "";
-  };
-  return read_as(type) != read_as({type.id}) && state.uses_first_syntax_version();
 }
 
 // Returns the array of a domain with a typmod that type is, or that it is a domain over.

@@ -82,9 +82,9 @@ std::string freeze_names(std::string_view sql, BindingTrace trace) {
 }
 
 // BETWEEN and IN can read one literal in several types. Only date and time types can share the text
-// that replaces it.
-Result<void> check_literal_types(const BindingTrace& trace) {
-  for (const auto& [position, literal] : trace.literals) {
+// that replaces it. A view of an earlier release can have others, and keeps their text.
+Result<void> check_literal_types(const StatementContext& context, BindingTrace& trace) {
+  for (auto& [position, literal] : trace.literals) {
     const auto casts = trace.implicit_casts.find(position);
     if (casts == trace.implicit_casts.end()) continue;
     std::set<TypeCategory> categories;
@@ -92,6 +92,8 @@ Result<void> check_literal_types(const BindingTrace& trace) {
       if (source == TypeId::kUnknown) categories.insert(get_type_info(target).category);
     }
     if (!literal.absolute_text || categories.size() < 2) continue;
+    literal.absolute_text.reset();
+    if (context.is_restoring() || context.is_loading_dump()) continue;
     return make_error(ErrorCode::kFeatureNotSupported,
                       "comparing a literal of type {} with an unrelated type too is not supported "
                       "in a view; write separate comparisons",
@@ -216,8 +218,8 @@ Result<void> create_view(CatalogEditor& editor, const ast::CreateView& statement
       TRY(check_storable(editor.get_catalog(), column.type));
   }
   view.sql = freeze_names(limits.sql, TRY(trace_query(editor.get_context(), limits.sql, &limits)));
-  const BindingTrace trace = TRY(trace_query(editor.get_context(), view.sql, &limits));
-  TRY(check_literal_types(trace));
+  BindingTrace trace = TRY(trace_query(editor.get_context(), view.sql, &limits));
+  TRY(check_literal_types(editor.get_context(), trace));
   view.sql = TRY(freeze_literals(view.sql, trace));
   {
     const StoredSqlScope scope(editor.get_context());

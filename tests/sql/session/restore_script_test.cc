@@ -140,6 +140,18 @@ TEST_F(RestoreScriptTest, TruncatesAnOverlongArrayLiteralOfAnEarlierRelease) {
               has_responses("ERROR 23514"));
 }
 
+TEST_F(RestoreScriptTest, KeepsTheLiteralsOfAViewOfAnEarlierRelease) {
+  session_.run_statements(
+      "CREATE DOMAIN days AS interval day; CREATE TABLE periods (label text, ends_on date);"
+      "INSERT INTO periods VALUES ('2020-1-2', NULL); SET quorate.restore_mode = on");
+  session_.run_statements(
+      "CREATE VIEW matches WITH (syntax_version = 1) AS SELECT '2020-1-2' IN (label, ends_on) AS "
+      "is_equal,"
+      " '{1}'::days[]::text AS delays FROM periods");
+  EXPECT_THAT(session_.select_rows("SELECT delays FROM matches WHERE is_equal"),
+              has_responses("{00:00:00}"));
+}
+
 TEST_F(RestoreScriptTest, RemovesTheCastThatAnEarlierReleaseGaveToARowLiteral) {
   const char* const creation =
       "CREATE FUNCTION count_hubs(items hubs[] DEFAULT '{}'::composite[]) RETURNS int "
