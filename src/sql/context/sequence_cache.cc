@@ -106,6 +106,31 @@ Failure make_outdated_currval_error() {
   return failure;
 }
 
+// Returns whether another session has moved sequence back to value since the transaction's
+// snapshot. The transaction could then see a row with that value, although it is gone. own_value is
+// the last that the transaction has taken, and known_counter the last that its session has stored.
+Result<bool> repeats_visible_value(SessionContext& context, const SequenceSchema& sequence,
+                                   const SequenceParameters& parameters,
+                                   const SequenceCounter& counter, std::int64_t value,
+                                   std::optional<std::int64_t> own_value,
+                                   const std::optional<SequenceCounter>& known_counter) {
+  const ExecutionState& execution = context.transaction_state.execution;
+  if (!execution.has_read_tables || execution.snapshot_catalog == nullptr) return false;
+  const std::optional<SequenceParameters> old_parameters =
+      find_sequence_parameters(*execution.snapshot_catalog, sequence.id);
+  if (!old_parameters) return false;
+  const auto is_continued = [&](const SequenceCounter& earlier) {
+    return old_parameters->counter_key == parameters.counter_key &&
+           earlier.generation == counter.generation;
+  };
+  if (known_counter && is_continued(*known_counter)) return false;
+  const SequenceCounter old_counter =
+      TRY(read_counter(*context.transaction, *old_parameters, ReadMode::kUntracked));
+  if (is_continued(old_counter)) return false;
+  return moves_counter_backward(*old_parameters, old_counter, {.last_value = value}) ||
+         (own_value && !old_parameters->is_before(*own_value, value));
+}
+
 }  // namespace
 
 Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequence,
@@ -139,6 +164,7 @@ Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequenc
     record_taken_value(state, *value, /*may_be_outdated=*/true);
   } else {
     if (range.parameters != parameters) range = {};
+    const std::optional<SequenceCounter> known_counter = state.written_counter;
     const bool needs_newest_value =
         !parameters.cache_size && (caller == SequenceCaller::kExplicit ||
                                    does_default_need_newest_value(sequence, parameters, state));
@@ -151,6 +177,20 @@ Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequenc
     if (range.remaining_count == 0) {
       range = TRY(reserve_range(sequence, state, caller));
       state.written_counter = range.counter;
+    }
+    if (context_.transaction != nullptr &&
+        range.schema_version > context_.transaction->get_schema_version() &&
+        is_snapshot_counter(sequence, get_own_parameters(sequence))) {
+      const bool has_own_value = state.taken && is_in_transaction(state.taken->statement_number);
+      if (TRY(repeats_visible_value(
+              context_, sequence, range.parameters, range.counter, range.next_value,
+              has_own_value ? std::optional(state.taken->value) : std::nullopt, known_counter))) {
+        range = {};
+        state.written_counter = known_counter;
+        log.discard_values_after_assignment();
+        context_.transaction_state.execution.has_outdated_sequence = true;
+        return make_conflict_error(fmt::format(R"(a restart of sequence "{}")", sequence.name));
+      }
     }
     value = range.next_value;
     record_taken_value(state, range.next_value, range.statement_number != statement_number_);

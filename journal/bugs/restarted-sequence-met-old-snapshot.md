@@ -1,0 +1,27 @@
+# An open block took ids of a restarted sequence that its snapshot still had
+
+## Found by
+
+An independent model tester, scripts `restarted_sequence_collides_with_old_snapshot.py` and `open_insert_repeats_own_id_after_locked_setval.py`.
+
+## Symptom
+
+After another session's `TRUNCATE ... RESTART IDENTITY`, `INSERT ... ON CONFLICT DO NOTHING` dropped its row and committed. A plain insert got `23505`, also on an id
+of its own transaction after a `setval` under `LOCK TABLE`.
+
+## Cause
+
+`nextval` follows the newest counter, and unique checks read the snapshot. So one statement mixed the states before and after a commit.
+
+## Fix
+
+A transaction that has used a table gets `40001`, or is re-executed, if another session has repositioned the sequence and the next value is not beyond the snapshot's counter
+and its own earlier values. The snapshot's counter is read only for a range of a generation that is new to the session.
+
+## Cost
+
+An insert beside a `setval(s, max(id))` that moves back into unused reserved values gets that `40001` too.
+
+## Test
+
+Both scripts, in `tests/regressions`. They fail without the fix.
