@@ -646,6 +646,12 @@ Result<std::string> format_trigger_condition(StatementContext& context, const Ta
     trace = {};
     TRY(bind_trigger_condition(condition, context, table, &trace));
   }
+  // A change of columns is checked only against the literals of a routine with that row type.
+  for (const auto& [position, literal] : trace.literals) {
+    const CatalogObject* object = context.catalog->find_type_object(literal.type.id);
+    if (object != nullptr && std::ranges::count(trace.named_objects, get_object_id(*object)) == 0)
+      TRY(check_not_row_type(*context.catalog, literal.type.id));
+  }
   TRY(freeze_names(context, condition, trace));
   return format_qualified_expression(condition);
 }

@@ -17,6 +17,7 @@
 #include "sql/parser/parser.h"
 #include "sql/system/catalog_listing.h"
 #include "sql/system/definitions.h"
+#include "sql/system/routine_definitions.h"
 #include "types/enum_type.h"
 
 namespace quorate {
@@ -34,6 +35,14 @@ std::string format_column_names(std::span<const ColumnSchema> columns) {
     names.push_back(quote_identifier(column.name));
   }
   return fmt::to_string(fmt::join(names, ", "));
+}
+
+std::string qualify_signature(const StatementContext& context, const std::string& signature) {
+  const auto* routine = context.catalog->find_object<RoutineSchema>(
+      context.evaluation.object_names->resolve_oid(TypeId::kRegprocedure, signature).value_or(0));
+  if (routine == nullptr) return signature;
+  const RoutineFormatter formatter(context, /*is_qualified=*/true);
+  return formatter.format_routine_name(*routine) + formatter.format_input_types(*routine);
 }
 
 struct TracedQuery {
@@ -160,6 +169,8 @@ Result<std::string> format_visible_expression(const StatementContext& context,
         literal->text = format_type(*context.catalog, {*type}, /*is_qualified=*/true);
       }
     }
+    if (cast->type.name == "regprocedure")
+      literal->text = context.evaluation.object_names->format_stored_signature(literal->text);
     if (cast->type.name != "regclass") return;
     if (const Result<Relation> relation = resolve_relation_text(*context.catalog, literal->text)) {
       literal->text = format_qualified_name(*context.catalog, *relation);
@@ -179,6 +190,8 @@ Result<std::string> format_view_query(StatementContext& context, const ViewSchem
       literals[position] =
           format_type(*context.catalog, {*literal.named_type}, /*is_qualified=*/true);
     }
+    if (literal.type.id == TypeId::kRegprocedure && literal.absolute_text)
+      literals[position] = qualify_signature(context, *literal.absolute_text);
     if (literal.relation_id == 0) continue;
     literals[position] = format_relation_id(*context.catalog, literal.relation_id);
   }

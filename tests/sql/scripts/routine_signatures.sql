@@ -17,3 +17,10 @@ RESET search_path;
 SELECT id, routine::text FROM handlers ORDER BY id;
 SELECT id, prosrc FROM handlers JOIN pg_proc ON pg_proc.oid = routine::oid ORDER BY id;
 SELECT count(DISTINCT routine) FROM handlers;
+
+-- pg_dump reads definitions with an empty search_path.
+ALTER TABLE handlers ALTER routine SET DEFAULT 'get_name(hubs)';
+CREATE VIEW routines AS SELECT 'get_name(hubs)'::regprocedure AS routine;
+SET search_path = '';
+SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef;
+SELECT pg_get_viewdef('public.routines'::regclass) LIKE '%''public.get_name(public.hubs)''%';

@@ -21,3 +21,9 @@ INSERT INTO routes VALUES ('south');
 
 -- unsupported
 ALTER TABLE hubs DROP region;
+
+CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+CREATE TRIGGER keep_row BEFORE INSERT ON hubs FOR EACH ROW WHEN (get_name('(1,north,EU)') = NEW.name) EXECUTE FUNCTION keep_row();
+
+-- unsupported
+CREATE TRIGGER keep_other_row BEFORE INSERT ON hubs FOR EACH ROW WHEN (coalesce(NEW, '(1,north,EU)') IS NULL) EXECUTE FUNCTION keep_row();
