@@ -7,13 +7,18 @@
 #include "cli/cluster_commands.h"
 #include "cli/cluster_location.h"
 #include "cli/command_support.h"
+#include "cli/repository/redo_verification.h"
 #include "cli/repository/volume_backup.h"
 #include "cli/repository/volume_restore.h"
 #include "cli/repository_commands.h"
 #include "node/node_process.h"
+#include "runtime/machine.h"
 
 namespace quorate {
 namespace {
+
+// `restore --verify-only` fills this fraction of the memory with pages and their redo.
+constexpr std::size_t kRedoMemoryDivisor = 8;
 
 constexpr std::size_t kDefaultConnectionCount = 6;
 constexpr std::size_t kMaxConnectionCount = 256;
@@ -113,6 +118,7 @@ Result<void> restore_from_repository(RestoreOptions options) {
   std::uint64_t partial_page_count = 0;
   if (options.is_verify_only) {
     TRY(verify_page_files(source.repository, source.chain, progress));
+    TRY(verify_archived_redo(source, get_memory_bytes() / kRedoMemoryDivisor, progress));
   } else if (options.target.is_local()) {
     options.new_cluster.data_directory = options.target.data_directory;
     partial_page_count = TRY(restore_local_cluster(source, options.new_cluster, progress));

@@ -43,13 +43,17 @@ Result<void> GenerationRegistry::load_entries(const std::filesystem::path& path)
   return {};
 }
 
-void GenerationRegistry::store_entries() const {
+void GenerationRegistry::store_entries() {
   if (!path_) return;
   StoredEntries stored{.entries = get_entries()};
   stored.checksum = compute_checksum(encode(stored.entries));
-  if (const Result<void> result = replace_file(*path_, encode(stored)); !result) {
-    spdlog::error("{}", result.error()->message);
-  }
+  const Result<void> result = replace_file(*path_, encode(stored));
+  if (!result && !has_failed_write_) spdlog::error("{}", result.error()->message);
+  has_failed_write_ = !result;
+}
+
+void GenerationRegistry::retry_failed_write() {
+  if (has_failed_write_) store_entries();
 }
 
 void GenerationRegistry::record_config(const std::vector<NodeConfig>& nodes,

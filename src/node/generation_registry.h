@@ -25,6 +25,9 @@ class GenerationRegistry final : public PeerAdmission {
   // Loads the generations from path, if it exists, and stores later ones there.
   void attach_file(std::filesystem::path path);
 
+  // Call it periodically. It has no effect unless the last write of that file has failed.
+  void retry_failed_write();
+
   void record_config(const std::vector<NodeConfig>& nodes, const std::vector<NodeId>& removed_ids);
 
   // Call it at the start and after each change. is_history_own is whether the node had a WAL at its
@@ -59,11 +62,12 @@ class GenerationRegistry final : public PeerAdmission {
   Result<void> load_entries(const std::filesystem::path& path);
   void merge_entries(const std::vector<Entry>& entries);
   void merge_greeting(const Greeting& greeting);
-  void store_entries() const;
+  void store_entries();
 
   Entry self_;
   ExclusionHandler on_exclusion_;
   std::optional<std::filesystem::path> path_;
+  bool has_failed_write_ = false;
   // Omits generation 0.
   std::map<NodeId, NodeGeneration> generations_;
   std::vector<NodeId> listed_ids_;

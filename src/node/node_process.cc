@@ -130,6 +130,7 @@ class NodeProcess {
 
   void poll_forced_restarts(bool is_history_own) {
     generations_.record_forced_restarts(service_->get_forced_restarts(), is_history_own);
+    generations_.retry_failed_write();
     loop_.schedule(kForcedRestartPollInterval, [=, this] { poll_forced_restarts(is_history_own); });
   }
 

@@ -17,6 +17,25 @@ constexpr Duration kReadinessPollInterval = std::chrono::milliseconds(10);
 constexpr Duration kSpacePollInterval = std::chrono::milliseconds(500);
 constexpr std::size_t kColdLogCheckBytes = std::size_t{16} << 20U;
 constexpr std::uintmax_t kDefaultReservePercent = 15;
+// A page copy may use the reserve beyond this, which suffices for the WAL and for compactions.
+constexpr std::uintmax_t kMaxCopyReserveBytes = std::uintmax_t{4} << 30U;
+
+struct DiskSpace {
+  std::uintmax_t capacity = 0;
+  std::uintmax_t available = 0;
+  std::uintmax_t reserve = 0;
+};
+
+std::optional<DiskSpace> measure_space(const std::filesystem::path& path,
+                                       std::optional<std::uint32_t> reserve_mb) {
+  std::error_code error;
+  const auto space = std::filesystem::space(path, error);
+  if (error) return std::nullopt;
+  return DiskSpace{.capacity = space.capacity,
+                   .available = space.available,
+                   .reserve = reserve_mb ? std::uintmax_t{*reserve_mb} << 20U
+                                         : space.capacity / 100 * kDefaultReservePercent};
+}
 
 StorageOptions get_storage_options(const NodeEnvironment& environment) {
   StorageOptions options{
@@ -133,6 +152,7 @@ class StorageService final : public NodeService {
     if (!status.incomplete_segments.empty() && status.copied_bytes > 0) {
       report.detail = fmt::format("copying {} segments, {} MiB so far",
                                   status.incomplete_segments.size(), status.copied_bytes >> 20U);
+      if (free_space_ != FreeSpace::kAmple) report.detail += ", with little free disk space";
     }
     if (status.damaged_range_count > 0) {
       report.detail =
@@ -187,22 +207,6 @@ class StorageService final : public NodeService {
   }
 
  private:
-  struct DiskSpace {
-    std::uintmax_t capacity = 0;
-    std::uintmax_t available = 0;
-    std::uintmax_t reserve = 0;
-  };
-
-  [[nodiscard]] std::optional<DiskSpace> measure_space(const std::filesystem::path& path) const {
-    std::error_code error;
-    const auto space = std::filesystem::space(path, error);
-    if (error) return std::nullopt;
-    return DiskSpace{.capacity = space.capacity,
-                     .available = space.available,
-                     .reserve = reserve_mb_ ? std::uintmax_t{*reserve_mb_} << 20U
-                                            : space.capacity / 100 * kDefaultReservePercent};
-  }
-
   // The cold logs leave the reserve, and half of the other space, to the WAL and the pages.
   void limit_cold_logs(const DiskSpace& space, std::uint64_t cold_bytes) {
     std::uint64_t capacity =
@@ -212,8 +216,9 @@ class StorageService final : public NodeService {
   }
 
   void poll_free_space() {
-    std::optional<DiskSpace> space = measure_space(data_directory_.get_path());
-    if (const std::optional<DiskSpace> wal_space = measure_space(data_directory_.get_wal_path())) {
+    std::optional<DiskSpace> space = measure_space(data_directory_.get_path(), reserve_mb_);
+    if (const std::optional<DiskSpace> wal_space =
+            measure_space(data_directory_.get_wal_path(), reserve_mb_)) {
       const std::uint64_t cold_bytes = node_.get_logs().get_cold_logs().get_bytes();
       limit_cold_logs(*wal_space, cold_bytes);
       // Cold logs shrink as the pages on their file system grow, so they must not prevent a repair.
@@ -262,8 +267,12 @@ Result<std::unique_ptr<NodeService>> create_storage_service(const NodeEnvironmen
       environment.config.storage_cache_mb.value_or(kDefaultCacheMb));
   std::unique_ptr<Disk> disk = TRY(open_file_disk(environment.loop, directory.get_wal_path()));
   std::unique_ptr<Disk> cold_disk = TRY(open_file_disk(environment.loop, directory.get_wal_path()));
+  const DiskSpace page_space =
+      measure_space(directory.get_pages_path(), environment.config.disk_reserve_mb)
+          .value_or(DiskSpace());
   std::unique_ptr<LocalKeyValueStore> local_store =
-      create_rocksdb_store(environment.loop, directory.get_pages_path(), cache_mb << 20U);
+      create_rocksdb_store(environment.loop, directory.get_pages_path(), cache_mb << 20U,
+                           std::min(page_space.reserve, kMaxCopyReserveBytes));
   auto snapshots = std::make_unique<QuarantineDirectory>(environment.loop, directory, *local_store);
   std::unique_ptr<KeyValueStore> store = std::move(local_store);
   if (DiskFaultInjector* const injector = environment.disk_fault_injector) {

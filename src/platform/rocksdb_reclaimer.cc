@@ -1,6 +1,7 @@
 #include "platform/rocksdb_reclaimer.h"
 
 #include <rocksdb/metadata.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <utility>
@@ -12,6 +13,19 @@ namespace {
 constexpr std::size_t kMinGarbageBytes = std::size_t{4} << 20U;
 // A file is compacted once one part in this many is garbage.
 constexpr std::size_t kGarbageShare = 4;
+// A node that has just started needs about this long to learn which page versions it may collect.
+constexpr std::chrono::seconds kMinFullCompactionDelay{8};
+constexpr std::chrono::seconds kMaxFullCompactionDelay = std::chrono::minutes(30);
+
+rocksdb::CompactRangeOptions create_compaction_options(bool includes_last_level) {
+  rocksdb::CompactRangeOptions options;
+  options.exclusive_manual_compaction = false;
+  options.allow_write_stall = true;
+  options.bottommost_level_compaction = includes_last_level
+                                            ? rocksdb::BottommostLevelCompaction::kForceOptimized
+                                            : rocksdb::BottommostLevelCompaction::kSkip;
+  return options;
+}
 
 }  // namespace
 
@@ -29,9 +43,43 @@ void SpaceReclaimer::record_garbage(const std::string& key, std::size_t byte_cou
   has_garbage_.notify_one();
 }
 
+void SpaceReclaimer::request_full_compaction() {
+  const std::scoped_lock lock(mutex_);
+  if (std::chrono::steady_clock::now() < next_full_compaction_time_) return;
+  is_full_compaction_requested_ = true;
+  has_garbage_.notify_one();
+}
+
+void SpaceReclaimer::reset_full_compaction_delay() {
+  const std::scoped_lock lock(mutex_);
+  full_compaction_delay_ = {};
+  next_full_compaction_time_ = {};
+}
+
+void SpaceReclaimer::compact_all_files(bool includes_last_level) {
+  const rocksdb::Status status =
+      database_.CompactRange(create_compaction_options(includes_last_level), nullptr, nullptr);
+  if (!status.ok()) spdlog::warn("cannot compact the page store: {}", status.ToString());
+}
+
 void SpaceReclaimer::run_thread(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  while (has_garbage_.wait(lock, stop, [this] { return new_garbage_bytes_ >= kMinGarbageBytes; })) {
+  const auto has_work = [this] {
+    return is_full_compaction_requested_ || new_garbage_bytes_ >= kMinGarbageBytes;
+  };
+  while (has_garbage_.wait(lock, stop, has_work)) {
+    if (is_full_compaction_requested_) {
+      // The last level has garbage only if an earlier compaction could not collect it yet.
+      const bool is_repetition = full_compaction_delay_.count() > 0;
+      full_compaction_delay_ =
+          std::clamp(2 * full_compaction_delay_, kMinFullCompactionDelay, kMaxFullCompactionDelay);
+      lock.unlock();
+      compact_all_files(/*includes_last_level=*/is_repetition);
+      lock.lock();
+      is_full_compaction_requested_ = false;
+      next_full_compaction_time_ = std::chrono::steady_clock::now() + full_compaction_delay_;
+      continue;
+    }
     GarbageByKey garbage = std::exchange(new_garbage_, {});
     new_garbage_bytes_ = 0;
     lock.unlock();
@@ -57,10 +105,8 @@ void SpaceReclaimer::compact_files(GarbageByKey garbage) {
       file_garbage_bytes_[file.file_number] = byte_count;
       continue;
     }
-    rocksdb::CompactRangeOptions options;
-    options.exclusive_manual_compaction = false;
-    options.allow_write_stall = true;
-    options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
+    const rocksdb::CompactRangeOptions options =
+        create_compaction_options(/*includes_last_level=*/true);
     const rocksdb::Slice first_key(file.smallestkey);
     const rocksdb::Slice last_key(file.largestkey);
     // The next write reports a lasting error, and the next scan finds the garbage again.

@@ -6,11 +6,13 @@
 #include <rocksdb/db.h>
 #include <rocksdb/sst_file_writer.h>
 #include <rocksdb/utilities/checkpoint.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <mutex>
 #include <shared_mutex>
 #include <thread>
@@ -28,6 +30,8 @@ namespace {
 
 constexpr std::size_t kReadThreadCount = 8;
 constexpr std::size_t kLoadThreadCount = 4;
+// The space that a load is taken to need, whose size is unknown until its file is written.
+constexpr std::uint64_t kLoadBytes = std::uint64_t{32} << 20U;
 constexpr std::string_view kLoadDirectoryName = "loading";
 constexpr Duration kMaxReadDelay = std::chrono::microseconds(300);
 // Ingestion bypasses RocksDB's write stalls, so writes wait for compaction above this count.
@@ -166,10 +170,12 @@ Result<bool> write_load_file(const std::filesystem::path& path,
 
 class RocksDbStore final : public LocalKeyValueStore {
  public:
-  RocksDbStore(EpollEventLoop& loop, std::filesystem::path directory, std::size_t cache_bytes)
+  RocksDbStore(EpollEventLoop& loop, std::filesystem::path directory, std::size_t cache_bytes,
+               std::uint64_t min_free_bytes)
       : directory_(std::move(directory)),
         batch_path_(directory_ / kBatchFileName),
         cache_bytes_(cache_bytes),
+        min_free_bytes_(min_free_bytes),
         quarantine_(directory_, options_),
         write_worker_(loop, 1, "store-write"),
         read_workers_(loop, kReadThreadCount, "store-read", kMaxReadDelay),
@@ -216,7 +222,14 @@ class RocksDbStore final : public LocalKeyValueStore {
           std::move(completion));
     };
     load_workers_.submit(
-        [path, fill = std::move(fill)]() mutable { return write_load_file(path, fill); },
+        [this, path, fill = std::move(fill)]() mutable {
+          Result<bool> has_keys =
+              check_load_space(++running_load_count_ * kLoadBytes).and_then([&] {
+                return write_load_file(path, fill);
+              });
+          --running_load_count_;
+          return has_keys;
+        },
         std::move(ingest));
   }
 
@@ -255,6 +268,30 @@ class RocksDbStore final : public LocalKeyValueStore {
       damage_message_ = result.error()->message;
     }
     return result;
+  }
+
+  // Loaded values take space beside those that they replace, until a compaction merges them.
+  Result<void> check_load_space(std::uint64_t load_bytes) {
+    std::error_code error;
+    const std::uint64_t free_bytes = std::filesystem::space(directory_, error).available;
+    const std::shared_lock lock(database_mutex_);
+    if (min_free_bytes_ == 0 || error || database_ == nullptr) return {};
+    if (free_bytes >= min_free_bytes_ + load_bytes) {
+      is_refusing_loads_ = false;
+      reclaimer_->reset_full_compaction_delay();
+      return {};
+    }
+    if (!is_refusing_loads_.exchange(true)) {
+      spdlog::warn("the page copy waits for disk space: {} MiB are free, expected {} MiB",
+                   free_bytes >> 20U, (min_free_bytes_ + load_bytes) >> 20U);
+    }
+    // A compaction that does not fit would fill the disk too.
+    std::uint64_t store_bytes = 0;
+    database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &store_bytes);
+    if (free_bytes > std::min(store_bytes, database_->GetOptions().max_compaction_bytes)) {
+      reclaimer_->request_full_compaction();
+    }
+    return make_error(ErrorCode::kDiskFull, "page store: too little free space for a load");
   }
 
   std::string take_damage_message() {
@@ -470,6 +507,10 @@ class RocksDbStore final : public LocalKeyValueStore {
   const std::filesystem::path directory_;
   const std::filesystem::path batch_path_;
   const std::size_t cache_bytes_;
+  const std::uint64_t min_free_bytes_;
+  // Those that are writing their files.
+  std::atomic<std::uint64_t> running_load_count_ = 0;
+  std::atomic<bool> is_refusing_loads_ = false;
   // Changes only while database_ is null.
   MergeFunction merge_;
   // Used by the write thread only.
@@ -495,8 +536,9 @@ class RocksDbStore final : public LocalKeyValueStore {
 
 std::unique_ptr<LocalKeyValueStore> create_rocksdb_store(EpollEventLoop& loop,
                                                          std::filesystem::path directory,
-                                                         std::size_t cache_bytes) {
-  return std::make_unique<RocksDbStore>(loop, std::move(directory), cache_bytes);
+                                                         std::size_t cache_bytes,
+                                                         std::uint64_t min_free_bytes) {
+  return std::make_unique<RocksDbStore>(loop, std::move(directory), cache_bytes, min_free_bytes);
 }
 
 }  // namespace quorate

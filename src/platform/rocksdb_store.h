@@ -17,9 +17,11 @@ class LocalKeyValueStore : public KeyValueStore {
 };
 
 // Returns a store that keeps a RocksDB database in directory. cache_bytes bounds the
-// memory for data, index and filter blocks together.
+// memory for data, index and filter blocks together. A load that could leave less than
+// min_free_bytes on the file system fails with kDiskFull, and starts a compaction.
 std::unique_ptr<LocalKeyValueStore> create_rocksdb_store(EpollEventLoop& loop,
                                                          std::filesystem::path directory,
-                                                         std::size_t cache_bytes);
+                                                         std::size_t cache_bytes,
+                                                         std::uint64_t min_free_bytes = 0);
 
 }  // namespace quorate

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "protocol/placement.h"
+#include "runtime/file.h"
 #include "tests/cluster/cluster_fixture.h"
 #include "tests/support/file_damage.h"
 #include "tests/support/wait.h"
@@ -171,6 +172,13 @@ TEST_F(RepositoryTest, FollowsMembershipChangesAndGivesTheRestoredVolumeItsOwn) 
   };
   EXPECT_THAT(restore_over(target), HasSubstr("does not await a restore"));
   EXPECT_THAT(restore_over(cluster_), HasSubstr("has the cluster_id"));
+
+  // A failure in the last step leaves this marker on some nodes.
+  ASSERT_TRUE(
+      is_success(replace_file(target.get_directory() / "storage-1" / "awaits-restore", "")));
+  const auto names_remedy = HasSubstr("storage nodes; restore into a new directory");
+  EXPECT_THAT(get_error_text(run_quorate(make_command({"restore"}, target))), names_remedy);
+  EXPECT_THAT(get_error_text(target.run_command("start", {})), names_remedy);
 }
 
 TEST_F(RepositoryTest, ResumesAKilledBackupAndAddsOnlyChangedPages) {

@@ -47,6 +47,21 @@ class GenerationRegistryTest : public testing::Test {
   std::vector<NodeId> excluded_nodes_;
 };
 
+TEST_F(GenerationRegistryTest, FailedWriteIsRepeated) {
+  const GenerationRegistry removed = start_node(old_config_, "s5");
+  GenerationRegistry peer = start_node(old_config_, "s0");
+  // A file cannot replace a directory.
+  const std::filesystem::path path = directory_.get_path() / "s0";
+  ASSERT_TRUE(is_success(ensure_directory(path)));
+  EXPECT_EQ(connect_nodes(peer, start_node(removed_config_, "w0"), "w0"), "admitted");
+  peer.retry_failed_write();
+  ASSERT_TRUE(is_success(remove_directory(path)));
+  peer.retry_failed_write();
+
+  GenerationRegistry restarted = start_node(old_config_, "s0");
+  EXPECT_EQ(connect_nodes(restarted, removed, "s5"), "node 21 was removed from the cluster");
+}
+
 TEST_F(GenerationRegistryTest, RemovalSpreadsToPeersAndSurvivesTheirRestart) {
   const GenerationRegistry removed = start_node(old_config_, "s5");
   GenerationRegistry informed = start_node(removed_config_, "w0");

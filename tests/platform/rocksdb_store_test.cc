@@ -152,6 +152,16 @@ class RocksDbStoreTest : public testing::Test {
         loop_, [&](Completion<void> completion) { store_->write(fill, std::move(completion)); });
   }
 
+  Result<void> load_entries(const Entries& entries) {
+    const auto fill = [&](KeyValueStore::Batch& batch) {
+      for (const auto& [key, value] : entries) {
+        batch.merge(key, value);
+      }
+    };
+    return await_completion<void>(
+        loop_, [&](Completion<void> completion) { store_->load(fill, std::move(completion)); });
+  }
+
   Result<std::string> read_value(const std::string& key) {
     return run_query<std::string>([&](auto& reader) { return reader.read(key); });
   }
@@ -198,6 +208,32 @@ class RocksDbStoreTest : public testing::Test {
   KeyValueStore::MergeFunction merge_ = concatenate_values;
   std::unique_ptr<LocalKeyValueStore> store_;
 };
+
+TEST_F(RocksDbStoreTest, LoadBelowTheMinimumFreeSpaceFailsAndCompactsTheStore) {
+  const Entries entries = generate_entries(0, 100);
+  ASSERT_TRUE(is_success(write_entries(entries, /*is_merge=*/false)));
+  ASSERT_TRUE(is_success(load_entries(entries)));
+  ASSERT_TRUE(is_success(write_entries(entries, /*is_merge=*/false)));
+  const auto count_tables = [&] {
+    return std::ranges::count(std::filesystem::directory_iterator(path_), ".sst",
+                              [](const auto& entry) { return entry.path().extension(); });
+  };
+  store_ = nullptr;
+  store_ = create_rocksdb_store(loop_, path_, std::size_t{8} << 20U,
+                                /*min_free_bytes=*/std::uint64_t{1} << 62U);
+  ASSERT_TRUE(is_success(open_store()));
+  ASSERT_EQ(count_tables(), 3);
+
+  const Result<void> result = load_entries(entries);
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error()->code, ErrorCode::kDiskFull);
+  for (int poll_count = 0; poll_count < 6000 && count_tables() != 1; ++poll_count) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  EXPECT_EQ(count_tables(), 1);
+  EXPECT_EQ(read_value("key0000").value(), entries.at("key0000"));
+  EXPECT_TRUE(is_success(write_entries(entries)));
+}
 
 TEST_F(RocksDbStoreTest, EagerMergeKeepsOlderValuesAndAcceptsLaterOnes) {
   ASSERT_TRUE(is_success(write_entries({{"a", "1"}})));

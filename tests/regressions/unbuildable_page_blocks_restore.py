@@ -3,8 +3,8 @@
 The fixture is a repository that release 0.4.0 wrote: a full backup, and the
 archive of a run of regressions/reload_commits_stale_spilled_page.py, which left redo that does not
 apply to the root of an index. Every row is intact, and REINDEX repairs a running cluster.
-`repository status` lists the times after that redo, and `restore --verify-only` accepts them, but
-the restore exits with 1 at its last step and leaves no cluster. --control restores to a time before
+`repository status` listed the times after that redo, and `restore --verify-only` accepted them, but
+the restore exited with 1 at its last step and left no cluster. --control restores to a time before
 that redo.
 """
 import argparse
@@ -24,8 +24,12 @@ def reproduce_bug(options: argparse.Namespace) -> None:
     restore_time = TIME_BEFORE_REDO if options.control else TIME_AFTER_REDO
     arguments = ["--repository", options.scratch_directory / "repository"]
     arguments += ["--to-time", restore_time]
-    if subprocess.run([options.quorate, "restore", "--verify-only", *arguments]).returncode:
-        raise RuntimeError(f"expected --verify-only to accept {restore_time}")
+    check = subprocess.run([options.quorate, "restore", "--verify-only", *arguments],
+                           stderr=subprocess.PIPE, text=True)
+    expected = (0, "redo applies") if options.control else (1, "redo does not apply")
+    if check.returncode != expected[0] or expected[1] not in check.stderr:
+        raise BugFound(f"expected {expected} of --verify-only, got exit code {check.returncode}:"
+                       f" {check.stderr}")
     with restore_cluster(options, *arguments, check=False) as (target, result):
         if not any(node["state"] == "up" for node in target.get_nodes().values()):
             raise BugFound(

@@ -37,6 +37,10 @@ class PageOracleDeathTest : public testing::Test {
     oracle_.record_delivery(kReplica, Heartbeat{.slot = kReaderSlot});
   }
 
+  void copy_page(PageId page) {
+    oracle_.record_copy(kOtherReplica, kReplica, {.pages = {{.page = page}}});
+  }
+
   void refuse_read(NodeId replica) {
     oracle_.record_request(get_writer_id(kReaderSlot), {});
     oracle_.record_reply(replica, get_writer_id(kReaderSlot),
@@ -57,6 +61,17 @@ TEST_F(PageOracleDeathTest, HoldExpiresOnlyAtAReplicaWithoutHeartbeats) {
   EXPECT_DEATH(refuse_read(kReplica), kExpectedFailure);
   deliver_heartbeat(kSilenceTimeout);
   deliver_heartbeat(1ms);
+  refuse_read(kReplica);
+}
+
+TEST_F(PageOracleDeathTest, CopyOfAPageCarriesTheExpiryAtItsSource) {
+  list_later_snapshot();
+  deliver_heartbeat(kSilenceTimeout - 1ms);
+  copy_page(PageId());
+  deliver_heartbeat(kSilenceTimeout - 1ms);
+  copy_page(PageId{1});
+  EXPECT_DEATH(refuse_read(kReplica), kExpectedFailure);
+  copy_page(PageId());
   refuse_read(kReplica);
 }
 

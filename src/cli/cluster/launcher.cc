@@ -116,11 +116,17 @@ Result<ClusterConfig> load_or_create_cluster(const ClusterDirectory& directory,
   return config;
 }
 
-std::size_t count_nodes_awaiting_restore(const ClusterDirectory& directory,
-                                         const ClusterConfig& config) {
-  return std::ranges::count_if(config.nodes, [&](const NodeConfig& node) {
+// Fails if only some storage nodes await a restore, which can then neither be repeated nor finish.
+Result<bool> is_awaiting_restore(const ClusterDirectory& directory, const ClusterConfig& config) {
+  const std::vector<NodeConfig> nodes = get_nodes(config, NodeRole::kStorage);
+  const std::size_t awaiting_count = std::ranges::count_if(nodes, [&](const NodeConfig& node) {
     return DataDirectory::awaits_restore(directory.get_data_directory(node));
   });
+  if (awaiting_count == 0 || awaiting_count == nodes.size()) return awaiting_count > 0;
+  return make_error(ErrorCode::kObjectNotInPrerequisiteState,
+                    "the restore into {} has finished on only {} of {} storage nodes; restore into "
+                    "a new directory",
+                    directory.get_path().native(), nodes.size() - awaiting_count, nodes.size());
 }
 
 // Starts each of the given nodes that is down, and waits until all are up.
@@ -241,7 +247,7 @@ Result<std::string> start_cluster(const ClusterStartOptions& options) {
   const ClusterDirectory directory(options.data_directory);
   const ClusterConfig config =
       TRY(load_or_create_cluster(directory, options, VolumeContents::kEmpty));
-  if (count_nodes_awaiting_restore(directory, config) > 0) {
+  if (TRY(is_awaiting_restore(directory, config))) {
     return make_error(ErrorCode::kObjectNotInPrerequisiteState,
                       "the restore into {} has not finished; repeat `quorate restore`",
                       directory.get_path().native());
@@ -254,7 +260,7 @@ Result<ClusterConfig> start_restore_target(const ClusterStartOptions& options) {
   const ClusterDirectory directory(options.data_directory);
   ClusterConfig config = TRY(load_or_create_cluster(directory, options, VolumeContents::kRestored));
   const std::vector<NodeConfig> nodes = get_nodes(config, NodeRole::kStorage);
-  if (count_nodes_awaiting_restore(directory, config) < nodes.size()) {
+  if (!TRY(is_awaiting_restore(directory, config))) {
     return make_error(ErrorCode::kObjectNotInPrerequisiteState,
                       "{} already holds a cluster; restore into a new directory",
                       directory.get_path().native());

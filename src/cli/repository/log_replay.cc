@@ -124,6 +124,17 @@ Result<void> replay_archive(const Repository& repository, const ArchiveState& st
   return {};
 }
 
+void for_each_entry_revision(Slot slot, const LogEntry& entry,
+                             absl::FunctionRef<void(PageId, const PageRevision&)> visit) {
+  const EntryId origin{slot, entry.header.position.index};
+  for_each_attempt(entry.attempts, [&](const AttemptRecords& attempt) {
+    for (const Record& record : attempt.records) {
+      visit(record.page,
+            {.version = record.base_version + 1, .origin = origin, .redo = record.redo});
+    }
+  });
+}
+
 std::vector<UnixTime> list_commit_times(const EntriesBySlot& entries) {
   std::vector<UnixTime> times;
   for (const LogEntry& entry : std::views::join(entries)) {

@@ -6,6 +6,7 @@
 #include <future>
 
 #include "cli/repository/repository.h"
+#include "storage/pages/page_history.h"
 
 namespace quorate {
 
@@ -68,6 +69,10 @@ using EntryVisitor = absl::FunctionRef<Result<void>(Slot, const LogEntry&)>;
 // Visits the entries from start through the closed snapshot `last`, each after its dependencies.
 Result<void> replay_archive(const Repository& repository, const ArchiveState& start,
                             const Snapshot& last, EntryVisitor visit);
+
+// Visits the page versions that an entry of the log `slot` writes.
+void for_each_entry_revision(Slot slot, const LogEntry& entry,
+                             absl::FunctionRef<void(PageId, const PageRevision&)> visit);
 
 [[nodiscard]] std::vector<UnixTime> list_commit_times(const EntriesBySlot& entries);
 

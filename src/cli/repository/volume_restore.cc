@@ -118,13 +118,8 @@ class VolumeRestore {
     std::uint64_t byte_count = 0;
     std::uint64_t sent_bytes = 0;
     const auto add_entry = [&](Slot slot, const LogEntry& entry) -> Result<void> {
-      const EntryId origin{slot, entry.header.position.index};
-      for_each_attempt(entry.attempts, [&](const AttemptRecords& attempt) {
-        for (const Record& record : attempt.records) {
-          encode_to(histories[record.page],
-                    PageRevision{
-                        .version = record.base_version + 1, .origin = origin, .redo = record.redo});
-        }
+      for_each_entry_revision(slot, entry, [&](PageId page, const PageRevision& revision) {
+        encode_to(histories[page], revision);
       });
       byte_count += entry.attempts.size();
       if (byte_count - sent_bytes < kRedoBatchBytes) return {};

@@ -72,13 +72,30 @@ const Snapshot& PageOracle::get_collectable(const WriterSilence& silence) const 
                                                                         : silence.collectable;
 }
 
+Snapshot PageOracle::get_collectable(NodeId replica, PageId page, Slot slot) const {
+  Snapshot collectable = get_collectable(silences_.at(replica).at(slot));
+  const auto copied = copied_collectables_.find({replica, page, slot});
+  if (copied != copied_collectables_.end()) collectable.unite(copied->second);
+  return collectable;
+}
+
+void PageOracle::record_copy(NodeId source, NodeId destination, const CopyPagesReply& reply) {
+  for (const CopiedPage& copied : reply.pages) {
+    for (Slot slot = 0; slot < kSlotCount; ++slot) {
+      const Snapshot collectable = get_collectable(source, copied.page, slot);
+      if (collectable == Snapshot()) continue;
+      copied_collectables_[{destination, copied.page, slot}].unite(collectable);
+    }
+  }
+}
+
 void PageOracle::record_reply(NodeId replica, NodeId requester, const PageReply& reply) {
   const PageRequest& request = requests_.at({requester, reply.nonce});
   if (reply.status == PageReplyStatus::kSnapshotTooOld) {
     // A delayed request can be for a snapshot that its writer has since omitted from a hold.
     Snapshot released = horizon_;
     if (!is_storage_node(requester)) {
-      released.unite(get_collectable(silences_.at(replica).at(get_slot(requester))));
+      released.unite(get_collectable(replica, request.page, get_slot(requester)));
     }
     for (const auto& [sender, hold] :
          std::span(listing_holds_).subspan(first_hold_indexes_.at({requester, reply.nonce}))) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <tuple>
 #include <vector>
 
 #include "protocol/messages.h"
@@ -22,6 +23,8 @@ class PageOracle {
   void record_hold(NodeId sender, const SnapshotHold& hold);
   void record_request(NodeId requester, const PageRequest& request);
   void record_reply(NodeId replica, NodeId requester, const PageReply& reply);
+  // The destination stores or relays (T5) histories that source may have collected.
+  void record_copy(NodeId source, NodeId destination, const CopyPagesReply& reply);
   // These two determine whether a writer has been silent at replica for silent_writer_timeout.
   void record_start(NodeId replica);
   void record_delivery(NodeId replica, const Message& message);
@@ -62,12 +65,16 @@ class PageOracle {
 
   // Returns what the replica may have collected because the holds of that slot had expired.
   [[nodiscard]] const Snapshot& get_collectable(const WriterSilence& silence) const;
+  // Also counts the replicas from which replica has copied page.
+  [[nodiscard]] Snapshot get_collectable(NodeId replica, PageId page, Slot slot) const;
   static void check_page(PageId id, const PageHistory& history);
 
   const Scheduler& scheduler_;
   // Rounded down to ticks, in which a replica counts it.
   Duration silence_timeout_;
   std::map<NodeId, std::array<WriterSilence, kSlotCount>> silences_;
+  // By the destination and page of a copy, and a slot: what the sources could collect.
+  std::map<std::tuple<NodeId, PageId, Slot>, Snapshot> copied_collectables_;
   // Includes every snapshot that a writer has listed in a hold.
   Snapshot listed_horizon_;
   std::map<PageId, PageHistory> pages_;

@@ -69,6 +69,8 @@ void ProtocolObserver::observe(const Envelope& envelope) {
     pages_.record_request(envelope.sender, *request);
   } else if (const auto* reply = envelope.get_if<PageReply>()) {
     pages_.record_reply(envelope.sender, envelope.destination, *reply);
+  } else if (const auto* copy = envelope.get_if<CopyPagesReply>()) {
+    pages_.record_copy(envelope.sender, envelope.destination, *copy);
   }
 }
 

@@ -76,6 +76,39 @@ TEST_F(ForcedRestartTest, NodesWithLaterEntriesAreFencedAndKeepThem) {
   EXPECT_EQ(read_from_replica(absent_.front(), kX), 2);
 }
 
+TEST_F(ForcedRestartTest, DiscardedPageStoreBesideACurrentWalIsFenced) {
+  const Nodes storage = get_cluster().get_storage_nodes();
+  commit(kWriterA, plan_increment({kX}));
+  run_for(1s);
+  const DeviceImages copies = save_images(storage);
+  // The discarded entries get higher epochs than the markers that follow the copies.
+  for (int count = 0; count < 5; ++count) {
+    restart({kWriterA});
+    commit(kWriterA, plan_increment({kX}));
+  }
+  run_for(5s);
+  DeviceImages mixed = save_images({storage.front()});
+  disable_history_checks();
+  crash(get_cluster().get_writers());
+  restore_images(copies);
+  run_for(100ms);
+  restart(storage);
+  run_for(1s);
+  ASSERT_EQ(force_restart(get_cluster(), storage), "");
+  EXPECT_EQ(increment_through_new_writer(), 2);
+
+  mixed.at(storage.front()).files = get_cluster().get_device(storage.front()).image.files;
+  restore_images(mixed);
+  // No peer can show the node that its pages are of another history.
+  const std::vector<RuleId> rules = isolate({storage.front()});
+  restart({storage.front()});
+  run_for(1s);
+  EXPECT_THAT(get_halt_description(storage.front()), HasSubstr("log 0 through entry"));
+  remove_rules(rules);
+  run_for(1s);
+  EXPECT_EQ(read_number(kWriterB, kX), 2);
+}
+
 TEST_F(ForcedRestartTest, NodesWithoutLaterEntriesRejoin) {
   lose_power();
   ASSERT_EQ(force_restart(get_cluster(), remaining_), "");

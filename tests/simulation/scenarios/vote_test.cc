@@ -212,6 +212,24 @@ class MissedCommitWithFullLogsTest : public MissedCommitTest {
   }
 };
 
+TEST_F(MissedCommitWithFullLogsTest, SkipRaisesTheFloorBeforeAnyCheckpoint) {
+  const NodeId replica = get_storage_id(5);
+  drop<CopyPagesReply>(kAnyNode, kAnyNode);
+  drop<VoteRequest>({kWriterB}, get_other_storage({replica}));
+  run_for(250ms);
+  get_device_conditions(replica).store_latency = kSlowStoreLatency;
+  remove_rule(no_fetches_);
+  wait_until([&] { return !get_storage_status(replica).incomplete_segments.empty(); });
+
+  start(kWriterB, make_interactive(plan_increment({kX})));
+  wait_for_message<VoteReply>({replica}, [](const VoteReply& reply) {
+    EXPECT_TRUE(reply.acceptances.empty());
+    return true;
+  });
+  get_device_conditions(replica) = {};
+  run_for(kSlowStoreLatency);
+}
+
 TEST_F(MissedCommitWithFullLogsTest, ReplicasThatSkipTheCommitRejectSnapshotsWithoutIt) {
   drop<CopyPagesReply>(kAnyNode, kAnyNode);
   run_for(250ms);

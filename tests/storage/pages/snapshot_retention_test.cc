@@ -3,14 +3,10 @@
 #include <gtest/gtest.h>
 
 #include "tests/support/manual_event_loop.h"
+#include "tests/support/null_network.h"
 
 namespace quorate {
 namespace {
-
-class NullNetwork final : public Network {
-  void set_receiver(MessageReceiver& /*receiver*/) override {}
-  void send(NodeId /*destination*/, std::string_view /*message*/) override {}
-};
 
 TEST(SnapshotRetentionTest, LaggingNodeCollectsNothingBesideALongSnapshot) {
   ManualEventLoop loop;

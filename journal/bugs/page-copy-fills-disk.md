@@ -1,0 +1,38 @@
+# A page copy filled its disk
+
+## Found by
+
+An independent model tester, with `page_copy_fills_disk.py`.
+
+## Symptom
+
+A node whose disk was three quarters full copied the pages that it had missed, filled the disk, and neither voted nor caught up again.
+
+## Cause
+
+The copy ignored free space. Copied versions are stored beside the old ones until a compaction, which needs space too.
+
+## Fix
+
+The page store refuses a load that could leave less than `disk_reserve_mb`, or 4 GiB, and `PageTransfer` repeats it. The refusal starts a compaction of
+the whole store, if that fits. One that frees too little is repeated with a growing pause, and then includes the last level: a node that has just started
+collects no version for its first seconds.
+
+In one run by hand, a node with 3.0 GB of pages, 2.2 GB free and a reserve of 1.3 GB paused its copy of 3.0 GB, and finished it after 25 s.
+
+| Option | Result |
+|---|---|
+| Pause at the whole reserve | Rejected without code. A node with 14% of a terabyte free would never fill a small gap |
+| Compact each batch's range while space is short | Rejected without code. A sparse batch can span most of a segment |
+| Erase a segment before its copy | Rejected without code. Its old pages can be the only ones left after further losses |
+
+## Cost
+
+A node with too little space for a compaction waits for an operator, but keeps voting. Batches below 1 MiB and backfills are not limited.
+
+## Test
+
+`RocksDbStoreTest.LoadBelowTheMinimumFreeSpaceFailsAndCompactsTheStore`, and `tests/regressions/page_copy_fills_disk.py`, which needs root.
+
+The script first retained 16 MiB of log. Reading that took about 45 MiB for the WAL and a checkpoint, and so used the reserve although no page was copied. It now
+retains 1 MiB, and also requires that the copy ends once the disk has grown. The build without the fix still fails it.

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "cli/repository/restore_source.h"
+
+namespace quorate {
+
+// Applies the archived redo of source to the backup's pages, and fails if a restore would leave one
+// of them unreadable. It checks as many pages as fit in memory_bytes, and prints if any remain.
+Result<void> verify_archived_redo(const RestoreSource& source, std::size_t memory_bytes,
+                                  ProgressPrinter& progress);
+
+}  // namespace quorate
