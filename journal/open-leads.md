@@ -69,13 +69,11 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 - With caches of 2 to 4 MB, large one-shot transactions took 24 s, and under faults got no answer for 60 s.
 - `DISCARD SEQUENCES` seems to make a one-shot transaction interactive.
 - Moving a row between partitions can get `55000` or `42P10`.
-- After a failure in a restore's last step, `restore` says that the directory holds a cluster, and `cluster start` says to repeat the restore.
-- A backup chain of 0.4.0 continues incrementally after the upgrade, although the manual says that a new one starts.
 - With all disks at 0.7 s per write, a restarted writer commits nothing for 30 s. Bulk loads over a shared link of 300 Mbit/s end epochs.
 - With waiting, a bulk insert with deferred keys takes three times as long as in 0.4.0. A fetch or `COPY TO` whose volatile function reads a changed row gets `40001`.
 - `NOTIFY` seems to fix a `REPEATABLE READ` snapshot early.
 - Beside a schema change without a change record, the feed can send a write with the new definition before one with the old.
-- `restore --verify-only` accepts a time at which a page's redo does not apply.
+-
 - A volatile function misses the commits before a `FETCH` if the cursor calls it only through a stable one.
 - With waiting, a one-shot `UPDATE` skips values of a `CYCLE` sequence. Senders of notifications that take 1.2 s run serially.
 - Of two concurrent `force-restart` commands, one can wait 60 s. `cluster verify` took over 100 s on 4,096 nearly empty segments.
@@ -90,7 +88,6 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 - The bodies of temporary functions count towards no memory limit, nor does the sum of all sessions' prepared statements.
 - A transaction that never commits disarms no guard, and neither does a waiting session beside a holder that does not wait.
 - Pages that release 0.4.0 copied have no page bound (D7), and the bound ignores an unchosen entry at the same index.
-- `GenerationRegistry::store_entries` does not repeat a failed write.
 - An upgrade from 0.1.0 needs `force-restart` if two replicas lag and two WALs were truncated after their checkpoints.
 - Three storage nodes that stopped at different membership versions may [wait for each other](bugs/stale-nodes-wait-for-each-other.md).
 - Thousands of waiters that each hold another lock read the whole lock table every `deadlock_timeout`.
@@ -98,7 +95,6 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 - A copied repository shares the original's archive hold, so a stopped archiver of one can get a reported gap.
 - A backup's pages pass through one machine. The refusal of an S3 server that ignores conditional writes has no test.
 - Beside commits, a repair writes 2 to 5 bytes per byte. Keeping the redo of uncopied ranges under another key prefix could end that ([trials](decisions/repair-speed.md#write-amplification-beside-commits)).
-- `PageTransfer` does not look at free space, which may be why a page copy filled a disk.
 - A batch of `large-application` is a frame to nearly every storage node. [The large run](decisions/large-run.md) lists three designs.
 - `bench check` has not run to its end on a restored large database. It read at least 1.7 times the pages, for an unconfirmed reason.
 - With 240 storage nodes, a writer sends 7,200 frames a second when idle and 43,000 under load. Some bookings then took 18 s, for an unknown reason.
@@ -126,13 +122,9 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 
 ## Tests
 
-- Seed 855 of `--waits` fails in the page oracle. A replica with a gap relays the history of a peer that has rightly collected it behind a silent writer,
-  and the oracle considers only the relaying replica's silence. The seed passes with that peer's.
 - `RepositoryFixture` has no epoch ids, so it accepts unverified history and would miss a false refusal. The simulator never exercises a foreign forced restart.
 - `FourLinkTest` lets no entry time out, and so never reaches the branch in which the writer gives up its epoch.
 - No seed reaches the spare sequence ranges, because their thresholds are not drawn.
-- No scripted test or seed detects these mutations: R6 "does not check the page store at a start", E2 "skips to another history" and
-  "applies the entries of another history", and T2 "skips without raising the floor". Another check may mask each.
 - `ProtectedReadTest.FindsTheWriteOfASessionThatHasPassedATableLock` also passes without `declare_table_lock`.
 - No test notices if `SyncPoints::request_point` shares the sync point of an earlier round.
 - The promise check lacks notifications and the change feed.
