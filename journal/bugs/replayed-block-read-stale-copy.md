@@ -20,7 +20,7 @@ A tester's `replayed_block_reads_stale_temporary_copy.py` read the copy from a t
 ## Cost
 
 Such a block gets the error instead of a replay. The row count itself is still confirmed only by the `COMMIT`.
-A tester's load lost a fifth of its replays to unrelated queries; `replayed_block_fails_at_unrelated_query.py` is open.
+A tester's load lost a fifth of its replays to unrelated queries, which is [fixed](replayed-block-fails-at-unrelated-query.md).
 
 ## Test
 

@@ -128,6 +128,11 @@ class Transaction {
   // kSerializationFailure if a read that follows a write under READ COMMITTED has missed a commit
   // (W15). is_row_count says that the result is only a positive number of changed rows.
   virtual Result<void> confirm_result(bool /*is_row_count*/) { return {}; }
+  // Returns whether such a row count has missed a commit, which replay permits. confirm_result then
+  // fails for any other result.
+  [[nodiscard]] virtual bool has_outdated_writes() const { return false; }
+  // Replaces confirm_result for a result that cannot show the effects of those writes.
+  virtual Result<void> confirm_independent_result() { return {}; }
   // Confirms only the kSkipping reads of an interactive statement, as its commit would.
   virtual Result<void> confirm_skipping_reads() { return {}; }
 

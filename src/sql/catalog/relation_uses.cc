@@ -44,6 +44,14 @@ bool has_same_definition(const Catalog& old_catalog, const Catalog& catalog, Obj
                             &CheckConstraint::name);
 }
 
+bool has_changed_relation(const StatementContext& context, TransactionRunner& runner,
+                          const Catalog& old_catalog, std::uint64_t old_schema_version) {
+  return std::ranges::any_of(context.used_trees.get_relation_ids(), [&](ObjectId id) {
+    return !has_same_definition(old_catalog, *context.catalog, id) ||
+           runner.has_tree_changed_since(get_exclusive_lock_id(id), old_schema_version);
+  });
+}
+
 Failure make_relation_conflict_error() {
   return make_conflict_error(
       "a schema change or lock of a relation that this transaction has read");
@@ -89,12 +97,8 @@ void record_catalog_move(StatementContext& context, TransactionRunner& runner,
                          const Catalog& old_catalog, std::uint64_t old_schema_version) {
   UsedTrees& used_trees = context.used_trees;
   used_trees.update_trees(old_catalog, *context.catalog);
-  for (const ObjectId id : used_trees.get_relation_ids()) {
-    if (!has_same_definition(old_catalog, *context.catalog, id) ||
-        runner.has_tree_changed_since(get_exclusive_lock_id(id), old_schema_version)) {
-      used_trees.record_outdated_relation();
-    }
-  }
+  if (has_changed_relation(context, runner, old_catalog, old_schema_version))
+    used_trees.record_outdated_relation();
 }
 
 Result<void> check_relation_moves(const StatementContext& context) {
@@ -102,13 +106,10 @@ Result<void> check_relation_moves(const StatementContext& context) {
   return make_relation_conflict_error();
 }
 
-Result<void> check_relation_definitions(const StatementContext& context,
-                                        const Catalog& old_catalog) {
-  for (const ObjectId id : context.used_trees.get_relation_ids()) {
-    if (!has_same_definition(old_catalog, *context.catalog, id))
-      return make_relation_conflict_error();
-  }
-  return {};
+Result<void> check_relation_changes(const StatementContext& context, TransactionRunner& runner,
+                                    const Catalog& old_catalog, std::uint64_t old_schema_version) {
+  if (!has_changed_relation(context, runner, old_catalog, old_schema_version)) return {};
+  return make_relation_conflict_error();
 }
 
 Result<void> validate_relation_reads(StatementContext& context, bool keeps_all_writes) {

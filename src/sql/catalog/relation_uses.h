@@ -33,8 +33,10 @@ void record_catalog_move(StatementContext& context, TransactionRunner& runner,
 [[nodiscard]] Result<void> check_relation_moves(const StatementContext& context);
 
 // Likewise for a nested statement that uses the catalog of context instead of old_catalog.
-[[nodiscard]] Result<void> check_relation_definitions(const StatementContext& context,
-                                                      const Catalog& old_catalog);
+[[nodiscard]] Result<void> check_relation_changes(const StatementContext& context,
+                                                  TransactionRunner& runner,
+                                                  const Catalog& old_catalog,
+                                                  std::uint64_t old_schema_version);
 
 // PostgreSQL makes a change of a relation wait for its readers. This makes the commit of a reader
 // fail instead, if such a change precedes it. keeps_all_writes says that none was rolled back.

@@ -200,6 +200,10 @@ class TemporaryTransaction final : public Transaction, public TransactionWrapper
   Result<void> confirm_result(bool is_row_count) override {
     return target_.confirm_result(is_row_count);
   }
+  [[nodiscard]] bool has_outdated_writes() const override { return target_.has_outdated_writes(); }
+  Result<void> confirm_independent_result() override {
+    return target_.confirm_independent_result();
+  }
   Result<void> confirm_skipping_reads() override { return target_.confirm_skipping_reads(); }
   void set_search_filter(const std::shared_ptr<const SearchFilter>& filter) override {
     target_.set_search_filter(filter);

@@ -12,6 +12,7 @@
 #include "sql/plan_cache/plan_properties.h"
 #include "sql/plpgsql/routine_calls.h"
 #include "txn/conflict_error.h"
+#include "txn/waiting/row_waiter.h"
 
 namespace quorate {
 namespace {
@@ -19,6 +20,9 @@ namespace {
 // Leaves most of a connection's stack to the innermost statement, which can have expressions of
 // kMaxNestingDepth.
 constexpr std::uintptr_t kMaxNestedStackBytes = std::uintptr_t{2} << 20U;
+
+// A routine that reads tables for this long may be polling for the commit of another transaction.
+constexpr Duration kMaxSnapshotAge = std::chrono::milliseconds(500);
 
 // These would end the transaction, talk to the client, or leave state that a re-execution keeps.
 std::optional<std::string_view> find_unsupported_command(const ParsedStatement& statement) {
@@ -83,7 +87,8 @@ class SnapshotScope {
     const ExecutionState& execution = context_.transaction_state.execution;
     if (snapshot_->get_schema_version() == execution.snapshot_schema_version) return false;
     TRY(context_.load_catalog(*snapshot_));
-    TRY(check_relation_definitions(context_, *execution.snapshot_catalog));
+    TRY(check_relation_changes(context_, *context_.runner, *execution.snapshot_catalog,
+                               execution.snapshot_schema_version));
     return true;
   }
 
@@ -115,12 +120,12 @@ class SnapshotScope {
   ContextScope scope_;
 };
 
-// A cursor that calls a volatile routine counts as a writing statement, but cannot write.
-bool is_fetching_before_first_write(const SessionContext& context,
-                                    const TransactionController& transactions) {
+// A statement that calls a volatile routine counts as a writing one before it has written anything.
+bool precedes_first_write(const SessionContext& context,
+                          const TransactionController& transactions) {
   return !transactions.has_locking_statement() &&
          context.settings.get_isolation() == IsolationLevel::kReadCommitted &&
-         context.is_reading_portal && !context.is_one_shot() && !context.used_trees.has_writes() &&
+         !context.is_one_shot() && !context.used_trees.has_writes() &&
          context.transaction->get_write_count() == 0 &&
          context.get_catalog() == context.transaction_state.execution.snapshot_catalog;
 }
@@ -172,6 +177,12 @@ Result<Value> NestedStatementExecutor::run_routine_body(bool is_volatile,
   StatementFrame frame{.nested_access = is_volatile ? TableAccess::kFull : TableAccess::kRead};
   const auto pop_frame = push_frame(frame);
   if (is_volatile) frame.snapshot = nullptr;
+  const bool is_embedded = frame.has_open_scans || frame.access_limit == TableAccess::kRead;
+  if (is_embedded && !is_in_embedded_call_) embedded_read_time_.reset();
+  const absl::Cleanup end_call = [this, was_in_call = is_in_embedded_call_] {
+    is_in_embedded_call_ = was_in_call;
+  };
+  is_in_embedded_call_ |= is_embedded;
   if (is_volatile && context_.is_reading_portal) return run_at_fetch_time(context_, body);
   if (context_.catalog == context_.get_catalog().get()) return body();
   // A schema change or a cursor has a catalog of its own, but a plan needs its owner.
@@ -212,8 +223,8 @@ Result<NestedResult> NestedStatementExecutor::execute_statement(const NestedStat
   std::optional<SnapshotScope> snapshot_scope;
   Portal portal{.row_limit = statement.row_limit.value_or(kNoRowLimit)};
   std::shared_ptr<CachedPlan> plan = TRY(prepare_portal(statement, portal));
-  if (std::unique_ptr<Transaction> snapshot = TRY(open_snapshot_after_lock(plan.get())))
-      [[unlikely]] {
+  if (std::unique_ptr<Transaction> snapshot = TRY(open_own_snapshot(plan.get()))) [[unlikely]] {
+    frame.access_limit = TableAccess::kRead;
     snapshot_scope.emplace(context_, std::move(snapshot), snapshot_depth_);
     if (TRY(snapshot_scope->load_newer_catalog())) {
       plan = TRY(prepare_portal(statement, portal));
@@ -248,24 +259,50 @@ bool NestedStatementExecutor::lacks_own_snapshot() const {
 // The enclosing statement keeps its snapshot. Before its first write, a READ COMMITTED transaction
 // needs only committed data, which another snapshot can provide. Otherwise, handle_new_lock
 // validates the reads.
-Result<std::unique_ptr<Transaction>> NestedStatementExecutor::open_snapshot_after_lock(
+Result<std::unique_ptr<Transaction>> NestedStatementExecutor::open_own_snapshot(
     const CachedPlan* plan) {
-  if (plan == nullptr || !plan->plan->uses_snapshot() || !lacks_own_snapshot()) return nullptr;
+  if (plan == nullptr || !plan->plan->uses_snapshot()) return nullptr;
   ExecutionState& execution = context_.transaction_state.execution;
   const SessionLocks* const locks = context_.find_locks();
+  const bool has_lock = execution.has_new_lock || (locks != nullptr && !locks->is_unused());
+  const StatementFrame& frame = *context_.statement;
+  if (frame.access_limit == TableAccess::kFull) {
+    if (!frame.has_open_scans || !transactions_.is_interactive() ||
+        context_.settings.get_isolation() != IsolationLevel::kReadCommitted) {
+      return nullptr;
+    }
+    if (context_.row_waiter != nullptr) {
+      // A repeatable statement compares its reads only at its end, which polling never reaches.
+      if (!execution.has_slept || !record_embedded_read()) return nullptr;
+      TRY(context_.row_waiter->prepare_side_effect());
+    }
+    if (plan->kind != StatementKind::kRead || !precedes_first_write(context_, transactions_))
+      return nullptr;
+    return transactions_.open_current_snapshot(/*may_share_sync_point=*/!has_lock);
+  }
+  if (!lacks_own_snapshot()) return nullptr;
   if (snapshot_depth_ == 0 && !transactions_.renews_snapshot() &&
-      !is_fetching_before_first_write(context_, transactions_)) {
+      !precedes_first_write(context_, transactions_)) {
     if (!execution.has_new_lock) return nullptr;
     // Keeps handle_new_lock from replacing the snapshot under the enclosing statement.
     execution.has_read_tables = true;
     TRY(transactions_.handle_new_lock());
     return nullptr;
   }
-  // The snapshot of a cursor can also precede a lock of an earlier statement, or its fetch.
-  const bool has_lock = execution.has_new_lock || (locks != nullptr && !locks->is_unused());
-  // Within one statement, its own snapshot is a valid one, and a newer catalog could fail it.
-  if (!has_lock && !context_.is_reading_portal) return nullptr;
+  // The snapshot of a cursor can precede a lock of an earlier statement, or its fetch. Within one
+  // statement, its own snapshot is a valid one, and a newer catalog could fail it.
+  if (!has_lock && !context_.is_reading_portal && snapshot_depth_ == 0 &&
+      transactions_.renews_snapshot() && transactions_.has_statement_in_batch() &&
+      !record_embedded_read()) {
+    return nullptr;
+  }
   return transactions_.open_current_snapshot(/*may_share_sync_point=*/!has_lock);
+}
+
+bool NestedStatementExecutor::record_embedded_read() {
+  const MonotonicTime now = context_.shared.loop.get_time();
+  if (!embedded_read_time_) embedded_read_time_ = now;
+  return now - *embedded_read_time_ >= kMaxSnapshotAge;
 }
 
 Result<void> NestedStatementExecutor::check_for_interrupt() {
@@ -276,17 +313,25 @@ Result<void> NestedStatementExecutor::check_for_interrupt() {
 // Under READ COMMITTED, a routine that waits for another transaction must see its commit. One that
 // writes and has not slept is taken for bulk work, which needs its re-execution more.
 Result<void> NestedStatementExecutor::check_snapshot_age() {
-  constexpr Duration kMaxSnapshotAge = std::chrono::milliseconds(500);
   ExecutionState& execution = context_.transaction_state.execution;
-  if (!context_.transaction_state.may_become_interactive || context_.statement->has_open_scans ||
+  if (!context_.transaction_state.may_become_interactive ||
       context_.settings.get_isolation() != IsolationLevel::kReadCommitted) {
     return {};
   }
-  const MonotonicTime now = context_.shared.loop.get_time();
-  if (!execution.nested_read_time) execution.nested_read_time = now;
   if (!execution.has_slept &&
-      (execution.has_writing_statement || now - *execution.nested_read_time < kMaxSnapshotAge))
+      (context_.used_trees.has_writes() || transactions_.has_locking_statement())) {
     return {};
+  }
+  if (is_in_embedded_call_) {
+    // Many short calls, one for each row of a scan, are no polling loop.
+    if (!record_embedded_read()) return {};
+  } else if (context_.statement->has_open_scans) {
+    return {};
+  } else if (!execution.has_slept) {
+    const MonotonicTime now = context_.shared.loop.get_time();
+    if (!execution.nested_read_time) execution.nested_read_time = now;
+    if (now - *execution.nested_read_time < kMaxSnapshotAge) return {};
+  }
   execution.needs_statement_snapshots = true;
   return make_error(ErrorCode::kTransactionRollback, "a nested statement needs a newer snapshot");
 }
@@ -347,7 +392,8 @@ Result<void> NestedStatementExecutor::start_portal(const std::shared_ptr<CachedP
                : executor_.start_portal(portal, /*is_standalone=*/false);
   }
   if (plan && plan->plan->uses_snapshot() && lacks_own_snapshot() && snapshot_depth_ == 0 &&
-      !is_fetching_before_first_write(context_, transactions_)) {
+      !precedes_first_write(context_, transactions_)) {
+    TRY(check_snapshot_age());
     TRY(transactions_.begin_embedded_query());
   }
   if (plan && !plan->plan->is_writing) return start_inline_query(plan, portal);

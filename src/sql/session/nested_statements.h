@@ -35,9 +35,11 @@ class NestedStatementExecutor final : public NestedExecutor {
   // Returns whether the current statement has TableAccess::kRead, although it belongs to a
   // volatile routine.
   [[nodiscard]] bool lacks_own_snapshot() const;
-  // Returns a snapshot for the current statement that includes the commits of the previous holders
-  // of the session's locks, or null if that of the transaction serves.
-  Result<std::unique_ptr<Transaction>> open_snapshot_after_lock(const CachedPlan* plan);
+  // Returns a current snapshot for a query of a volatile routine whose caller keeps an older one,
+  // or null if that of the transaction serves.
+  Result<std::unique_ptr<Transaction>> open_own_snapshot(const CachedPlan* plan);
+  // Returns whether the outermost embedded call has been reading tables for kMaxSnapshotAge.
+  bool record_embedded_read();
   // Returns the plan of a query, and otherwise null.
   Result<std::shared_ptr<CachedPlan>> prepare_portal(const NestedStatement& statement,
                                                      Portal& portal);
@@ -51,8 +53,12 @@ class NestedStatementExecutor final : public NestedExecutor {
   StatementExecutor& executor_;
   int depth_ = 0;
   int atomic_depth_ = 0;
-  // The number of enclosing statements that use a result of open_snapshot_after_lock.
+  // The number of enclosing statements that use a result of open_own_snapshot.
   int snapshot_depth_ = 0;
+  // A routine is running whose caller keeps its snapshot.
+  bool is_in_embedded_call_ = false;
+  // The time of the first table read of the outermost such call.
+  std::optional<MonotonicTime> embedded_read_time_;
   // That of the outermost nested statement.
   std::uintptr_t stack_address_ = 0;
 };

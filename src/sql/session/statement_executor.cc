@@ -306,7 +306,9 @@ Result<std::uint64_t> StatementExecutor::send_rows(Portal& portal, std::uint64_t
   // ROLLBACK TO must succeed after a statement that has failed with unconfirmed reads.
   if (transactions_.is_interactive() &&
       portal.statement->get_parsed().find_utility<ast::SavepointCommand>() == nullptr) {
-    TRY(context_.transaction->confirm_result(
+    const bool is_query = portal.statement->get_parsed().is_query();
+    TRY(transactions_.confirm_result(
+        is_query ? portal.statement->get_latest_plan().get() : nullptr,
         /*is_row_count=*/!portal.columns && portal.rows.get_changed_row_count() > 0));
   }
   return row_count;

@@ -109,7 +109,18 @@ void TransactionController::begin_segment() {
 }
 
 Result<void> TransactionController::acquire_snapshot() {
+  if (std::exchange(has_provisional_snapshot_, false) && is_interactive()) [[unlikely]] {
+    return replace_snapshot(/*is_strong=*/false);
+  }
   return has_snapshot() ? load_snapshot_catalog() : take_snapshot(/*is_strong=*/false);
+}
+
+Result<void> TransactionController::run_with_provisional_snapshot(
+    absl::FunctionRef<Result<void>()> execute) {
+  const bool is_first_use = std::exchange(has_provisional_snapshot_, false) || !has_snapshot();
+  Result<void> result = execute();
+  has_provisional_snapshot_ = is_first_use && is_interactive();
+  return result;
 }
 
 Result<void> TransactionController::check_snapshot_import() const {
@@ -161,6 +172,8 @@ Result<void> TransactionController::take_snapshot(bool is_strong) {
   options.continues_transaction = state_.execution.snapshot_catalog != nullptr;
   // The end of a savepoint can restore the read-write mode.
   options.requires_current_data |= state_.execution.has_savepoint;
+  // The commit writes those that precede SET TRANSACTION READ ONLY.
+  options.requires_current_data |= state_.execution.notifications != nullptr;
   options.requires_current_data &= !state_.is_single_query;
   options.is_read_committed &= !state_.is_single_query;
   options.is_single_query = state_.is_single_query;
@@ -201,6 +214,7 @@ Result<void> TransactionController::begin_statement(StatementKind kind, bool is_
   if (context_.settings.is_read_only()) kind = StatementKind::kRead;
   TRY(renew_snapshot(kind));
   TRY(check_relation_moves(context_));
+  has_statement_in_batch_ = true;
   state_.execution.has_writing_statement |= kind != StatementKind::kRead;
   has_locking_statement_ |= kind >= StatementKind::kLocking;
   state_.execution.has_lock_refusal = false;
@@ -426,6 +440,10 @@ bool TransactionController::renews_snapshot() const {
          !state_.execution.has_writing_statement;
 }
 
+Result<void> TransactionController::confirm_result(const Plan* plan, bool is_row_count) {
+  return outdated_writes_.confirm_result(context_, plan, is_row_count);
+}
+
 Failure TransactionController::confirm_failure(Error failure) {
   if (is_interactive() && state_.execution.has_writing_statement && is_data_error(failure->code)) {
     Result<void> confirmation =
@@ -447,6 +465,7 @@ Failure TransactionController::confirm_preparation_failure(Error failure) {
 }
 
 Result<void> TransactionController::refresh_catalog() {
+  if (has_provisional_snapshot_) TRY(acquire_snapshot());
   if (has_snapshot() && !renews_snapshot()) return {};
   const std::unique_ptr<Transaction> transaction = TRY(context_.independent_runner->begin({}));
   if (has_snapshot()) {
@@ -582,7 +601,10 @@ Result<std::size_t> TransactionController::create_savepoint(std::string name) {
 Result<void> TransactionController::commit() {
   // A failed replace_snapshot can leave an id, whose outcome has to be recorded, without a
   // snapshot.
-  Result<void> result = state_.id ? acquire_snapshot() : Result<void>();
+  Result<void> result =
+      state_.id || (state_.execution.notifications && !has_snapshot() && !context_.is_one_shot())
+          ? acquire_snapshot()
+          : Result<void>();
   if (result && interactive_transaction_) result = commit_interactive();
   const std::vector<PostCommitTask> tasks = std::exchange(state_.execution.post_commit_tasks, {});
   const bool has_notified = result && state_.execution.notifications;
@@ -699,6 +721,8 @@ Result<void> TransactionController::prepare_commit() {
   if (renews_snapshot()) TRY(load_snapshot_catalog());
   CHECK(context_.transaction->get_schema_version() == state_.execution.snapshot_schema_version,
         "the snapshot has changed without its catalog");
+  // A replacement of the snapshot resets this.
+  state_.execution.has_writing_statement |= state_.execution.notifications != nullptr;
   if (state_.execution.has_writing_statement && !state_.commit_start) {
     state_.commit_start = context_.shared.loop.get_time();
   }
@@ -884,7 +908,8 @@ void TransactionController::end_transaction(bool is_committed) {
   context_.evaluation.random.counter = 0;
   if (state_.may_be_retry) retry_detector_.end_transaction(state_.has_lost);
   privilege_catalog_.reset();
-  has_locking_statement_ = false;
+  has_locking_statement_ = has_provisional_snapshot_ = false;
+  outdated_writes_ = {};
   inherited_modes_.modes.clear();
   undo_log_.clear_savepoints();
   state_ = {};

@@ -6,6 +6,7 @@
 
 #include "sql/ddl/ddl.h"
 #include "sql/parser/utility_ast.h"
+#include "sql/session/outdated_writes.h"
 #include "sql/session/portal.h"
 #include "sql/session/retry_detector.h"
 #include "sql/session/undo_log.h"
@@ -36,13 +37,21 @@ class TransactionController {
   void update_statement_timestamp();
 
   // Call when a batch of requests has arrived.
-  void begin_batch() { state_.execution.has_sync_point = has_synchronized_batch_ = false; }
+  void begin_batch() {
+    state_.execution.has_sync_point = has_synchronized_batch_ = has_statement_in_batch_ = false;
+  }
+  // Returns whether begin_statement has been called since. A fetch does not call it.
+  [[nodiscard]] bool has_statement_in_batch() const { return has_statement_in_batch_; }
 
   // Call before each Batch::Segment. A new transaction gets the statement timestamp as its own.
   void begin_segment();
 
   // Makes the transaction interactive, unless it has a snapshot.
   Result<void> acquire_snapshot();
+
+  // Calls execute for a statement that fixes no snapshot in PostgreSQL. If it acquires the first
+  // one of the transaction, the next use replaces that.
+  Result<void> run_with_provisional_snapshot(absl::FunctionRef<Result<void>()> execute);
 
   // Fails unless import_snapshot may be called.
   [[nodiscard]] Result<void> check_snapshot_import() const;
@@ -98,6 +107,9 @@ class TransactionController {
 
   // See run_deferred_checks.
   Result<void> check_deferred_constraints(bool is_commit);
+
+  // Calls Transaction::confirm_result. plan is null unless the statement is a query.
+  Result<void> confirm_result(const Plan* plan, bool is_row_count);
 
   // Returns failure, or the conflict that replaces it if the current statement read stale data.
   Failure confirm_failure(Error failure);
@@ -194,6 +206,9 @@ class TransactionController {
   bool is_overloaded_ = false;
   bool has_locking_statement_ = false;
   bool has_synchronized_batch_ = false;
+  bool has_statement_in_batch_ = false;
+  bool has_provisional_snapshot_ = false;
+  OutdatedWrites outdated_writes_;
 };
 
 }  // namespace quorate

@@ -488,10 +488,13 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::Notify& stateme
       TRY(context_.shared.statements.get_statement("SELECT pg_catalog.pg_notify($1, $2)", {}));
   StatementFrame& frame = *context_.statement;
   frame.nested_access = TableAccess::kFull;
-  const Result<NestedResult> result = context_.nested->execute_statement(
-      {query, parameters}, [](std::span<const Value>) -> Result<bool> { return true; });
+  const Result<void> result = transactions_.run_with_provisional_snapshot([&]() -> Result<void> {
+    TRY(context_.nested->execute_statement(
+        {query, parameters}, [](std::span<const Value>) -> Result<bool> { return true; }));
+    return {};
+  });
   frame.nested_access = TableAccess::kRead;
-  return result.map([](const NestedResult&) { return CommandTag{"NOTIFY"}; });
+  return result.map([] { return CommandTag{"NOTIFY"}; });
 }
 
 Result<CommandTag> StatementExecutor::execute_utility(const ast::LockTables& statement,

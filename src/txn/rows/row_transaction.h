@@ -78,6 +78,8 @@ class RowTransaction final : public Transaction {
   std::unique_ptr<Transaction> copy_snapshot() override;
   Result<void> confirm_statement() override;
   Result<void> confirm_result(bool is_row_count) override;
+  [[nodiscard]] bool has_outdated_writes() const override { return has_outdated_writes_; }
+  Result<void> confirm_independent_result() override;
   // Also fails if an earlier statement has read stale data.
   Result<void> confirm_all_reads() {
     TRY(confirm_reads(0));
@@ -315,7 +317,7 @@ class RowTransaction final : public Transaction {
   // Unlike options_.is_replayed, it stays set after enforce_leaf_conflicts.
   bool is_loser_replayed_ = options_.is_replayed;
   // A statement whose only result was a row count has missed a commit, so its effects may differ in
-  // the replay. Any other result could show them.
+  // the replay. Another result could show them.
   bool has_outdated_writes_ = false;
   std::shared_ptr<PageTransaction> pages_;
   std::shared_ptr<const ChangeRecord> change_record_;

@@ -98,6 +98,13 @@ Result<void> RowTransaction::confirm_result(bool is_row_count) {
   return {};
 }
 
+Result<void> RowTransaction::confirm_independent_result() {
+  const bool had_outdated_writes = std::exchange(has_outdated_writes_, false);
+  Result<void> result = confirm_result(/*is_row_count=*/false);
+  has_outdated_writes_ = had_outdated_writes;
+  return result;
+}
+
 bool RowTransaction::is_move_due() {
   const Duration age = services_.writer.get_context().get_time() - last_move_time_;
   return get_reads().size() <= kCheapMoveReadCount ||

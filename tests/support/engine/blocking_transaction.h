@@ -49,6 +49,10 @@ class BlockingTransaction final : public Transaction, public TransactionWrapper 
   Result<void> confirm_result(bool is_row_count) override {
     return caller_.run_call([&] { return target_.confirm_result(is_row_count); });
   }
+  [[nodiscard]] bool has_outdated_writes() const override { return target_.has_outdated_writes(); }
+  Result<void> confirm_independent_result() override {
+    return caller_.run_call([&] { return target_.confirm_independent_result(); });
+  }
 
   Result<std::optional<std::string_view>> get(TreeId tree, std::string_view key,
                                               ReadMode mode) override {

@@ -1,13 +1,12 @@
-"""Under READ COMMITTED, a polling function never ends for some callers that scan no table.
+"""Under READ COMMITTED, a polling function never ended if its caller kept a snapshot.
 
-Promises FN6 and FN4. docs/plpgsql.md lets a routine's statements share a snapshot only "while its
-caller scans a table", or in a one-shot transaction, which then starts over for a polling loop. The
-loop also keeps its snapshot if the calling statement is INSERT ... VALUES, or if it also calls
-an IMMUTABLE or STABLE function. It runs until statement_timeout, or forever, without 40001.
+Promises FN6 and FN4. That applied to INSERT ... VALUES, to a scan, and to a statement that also
+calls an IMMUTABLE or STABLE function. It ran until statement_timeout, or forever, without 40001.
 
 --control calls the function as SELECT wait_for_job(1).
 """
 import argparse
+import itertools
 import threading
 
 import psycopg
@@ -23,12 +22,19 @@ SCHEMA = """
       WHILE NOT EXISTS (SELECT FROM finished_jobs WHERE id = job_id)
         LOOP PERFORM pg_sleep(0.05); END LOOP;
       RETURN job_id;
-    END $$"""
+    END $$;
+    CREATE FUNCTION get_job(job_id int) RETURNS int STABLE LANGUAGE plpgsql
+      AS 'BEGIN RETURN wait_for_job(job_id); END';
+    CREATE TABLE one_row AS SELECT 0 AS zero"""
 
+# Only the statement that writes may get 40001.
+INSERT = "INSERT INTO results VALUES (wait_for_job({}))"
 STATEMENTS = [
     "SELECT wait_for_job(parse_job_id('job-{}'))",
     "DO $$ BEGIN PERFORM wait_for_job(parse_job_id('job-{}')); END $$",
-    "INSERT INTO results VALUES (wait_for_job({}))",
+    "SELECT wait_for_job(zero + {}) FROM one_row",
+    "SELECT get_job({})",
+    INSERT,
 ]
 
 
@@ -37,20 +43,22 @@ def check_polling(
 ) -> list[str]:
     failures = []
     poller.execute(
-        "SET default_transaction_isolation = 'read committed'; SET statement_timeout = '5s'"
+        "SET default_transaction_isolation = 'read committed'; SET statement_timeout = '15s'"
     )
-    for job_id, template in enumerate(STATEMENTS):
+    cases = itertools.product(("error", "wait"), STATEMENTS)
+    for job_id, (policy, template) in enumerate(cases):
         statement = ("SELECT wait_for_job({})" if is_control else template).format(job_id)
+        for connection in (worker, poller):
+            connection.execute(f"SET quorate.on_conflict = {policy}")
         timer = threading.Timer(
-            0.5, worker.execute, [f"INSERT INTO finished_jobs VALUES ({job_id})"]
+            1.2, worker.execute, [f"INSERT INTO finished_jobs VALUES ({job_id})"]
         )
         timer.start()
         try:
             poller.execute(statement)
-        except psycopg.errors.SerializationFailure:
-            pass
-        except psycopg.errors.QueryCanceled:
-            failures.append(f"{statement}: expected its end after 0.5 s, actual 57014 after 5 s")
+        except psycopg.Error as error:
+            if error.sqlstate != "40001" or template != INSERT:
+                failures.append(f"{policy}, {statement}: expected its end, actual {error.sqlstate}")
         timer.join()
     return failures
 

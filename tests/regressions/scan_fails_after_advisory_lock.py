@@ -1,4 +1,4 @@
-"""LCK3: a scan whose function takes an advisory lock gets 40001 without any write.
+"""LCK3: a scan whose function takes an advisory lock got 40001 without any write.
 
 Under READ COMMITTED and quorate.on_conflict = error, a VOLATILE function waits for a seat's
 advisory lock, and counts the bookings that the holder has added.

@@ -1,8 +1,8 @@
-"""TXN6: with replay, a READ COMMITTED block gets 40001 from a query that no conflict affects.
+"""TXN6: with replay, a READ COMMITTED block got 40001 from a query that no conflict affects.
 
 The block increments two counters, and another session increments both in between. A replay would
-give the same row counts. But the next statement with a result fails, even SELECT 1, a query of a
-constant table, or an INSERT with RETURNING, so the block never reaches its replay.
+give the same row counts. But the next statement with a result failed, even SELECT 1, a query of a
+constant table, or an INSERT with RETURNING, so the block never reached its replay.
 
 Trigger: such a statement precedes the COMMIT. --control omits it.
 """
