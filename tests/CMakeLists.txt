@@ -36,12 +36,15 @@ add_library(postgres_server STATIC support/postgres_server.cc)
 target_include_directories(postgres_server PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(postgres_server PUBLIC quorate_base PostgreSQL::PostgreSQL)
 
+add_library(schedule_checker STATIC support/schedule_checker.cc)
+target_link_libraries(schedule_checker PUBLIC postgres_server)
+
 add_layer_test(types postgres_server)
 
 add_library(quorate_sql_test_support STATIC support/engine/test_writer.cc support/test_session.cc)
 target_include_directories(quorate_sql_test_support PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(quorate_sql_test_support PUBLIC quorate_sql quorate_test_volume)
-add_layer_test(sql postgres_server quorate_sql_test_support)
+add_layer_test(sql schedule_checker quorate_sql_test_support)
 
 add_layer_test(pgwire quorate_sql_test_support postgres_server)
 

@@ -6,6 +6,7 @@
 
 #include "tests/cluster/cluster_fixture.h"
 #include "tests/support/postgres_server.h"
+#include "tests/support/schedule_checker.h"
 
 namespace quorate {
 namespace {
@@ -93,6 +94,11 @@ std::string run_statement(const PostgresConnection& connection, const std::strin
   return receive_result(connection);
 }
 
+bool is_blocked(const PostgresConnection& monitor, const PostgresConnection& connection) {
+  return run_statement(monitor, fmt::format("SELECT WHERE pg_blocking_pids({}) <> '{{}}'",
+                                            PQbackendPID(connection.get_handle()))) == "SELECT 1";
+}
+
 class WaitingScheduleTest : public ClusterTest {
  protected:
   struct Client {
@@ -151,9 +157,7 @@ class WaitingScheduleTest : public ClusterTest {
         PGconn* const handle = client.connection.get_handle();
         if (!client.is_running) continue;
         if (PQconsumeInput(handle) != 0 && PQisBusy(handle) != 0) {
-          is_settled &= run_statement(client.monitor,
-                                      fmt::format("SELECT WHERE pg_blocking_pids({}) <> '{{}}'",
-                                                  PQbackendPID(handle))) == "SELECT 1";
+          is_settled &= is_blocked(client.monitor, client.connection);
           continue;
         }
         group.push_back({index, client.statements.back(), receive_result(client.connection)});
@@ -243,6 +247,83 @@ TEST_F(WaitingScheduleTest, GivesOnlyResultsOfPostgres) {
     ASSERT_TRUE(is_allowed(groups, 0)) << description;
   }
   EXPECT_GT(wait_count_, kScheduleCount / 4);
+}
+
+// These schedules also have disconnects, triggers, table locks and schema changes. The last two can
+// cause 40001, and wait less than in PostgreSQL, so the checker searches for the order.
+class WaitingScheduleSearchTest : public ClusterTest {
+ protected:
+  struct Client {
+    PostgresConnection connection;
+    // On the same writer.
+    PostgresConnection monitor;
+    bool is_running = false;
+  };
+
+  PostgresConnection open_connection(std::size_t writer_index) {
+    PostgresConnection connection(cluster_.get_dsn(static_cast<int>(writer_index)));
+    run_statement(connection,
+                  "SET quorate.on_conflict = wait; SET deadlock_timeout = 20; "
+                  "SET client_min_messages = error");
+    return connection;
+  }
+
+  void wait_until_idle_or_blocked(Schedule& schedule) {
+    for (bool is_settled = false; !std::exchange(is_settled, true);) {
+      for (std::size_t index = 0; index < clients_.size(); ++index) {
+        Client& client = clients_[index];
+        PGconn* const handle = client.connection.get_handle();
+        if (!client.is_running) continue;
+        if (PQconsumeInput(handle) != 0 && PQisBusy(handle) != 0) {
+          is_settled &= is_blocked(client.monitor, client.connection);
+          continue;
+        }
+        client.is_running = is_settled = false;
+        if (!schedule.end_step(index, receive_step_result(client.connection)))
+          run_statement(client.connection, "ROLLBACK");
+      }
+    }
+  }
+
+  void run_schedule(Schedule& schedule) {
+    while (!schedule.is_finished()) {
+      const std::size_t index = random_() % clients_.size();
+      Client& client = clients_[index];
+      if (!client.is_running && schedule.has_next_step(index)) {
+        if (const ScheduleStep& step = schedule.begin_step(index); step.disconnects) {
+          client.connection = open_connection(index);
+          schedule.end_step(index, {"ROLLBACK"});
+        } else {
+          client.is_running = PQsendQuery(client.connection.get_handle(), step.sql.c_str()) != 0;
+        }
+      }
+      wait_until_idle_or_blocked(schedule);
+    }
+  }
+
+  std::mt19937 random_{static_cast<std::uint32_t>(GTEST_FLAG_GET(random_seed))};
+  std::vector<Client> clients_;
+};
+
+TEST_F(WaitingScheduleSearchTest, GivesOnlyResultsThatPostgresAllows) {
+  constexpr int kScheduleCount = 200;
+  ScheduleChecker checker;
+  for (std::size_t index = 0; index < kScheduleClientCount; ++index) {
+    clients_.push_back({.connection = open_connection(index), .monitor = open_connection(index)});
+  }
+  const PostgresConnection observer = open_connection(0);
+  ASSERT_EQ(execute_step(observer, Schedule::get_setup_sql()).back(), "UPDATE 1");
+  int overlap_count = 0;
+  for (int count = 0; count < kScheduleCount; ++count) {
+    Schedule schedule(random_);
+    run_schedule(schedule);
+    overlap_count += schedule.has_overlap() ? 1 : 0;
+    const StepResult final_rows = execute_step(observer, Schedule::kFinalRead);
+    EXPECT_TRUE(checker.is_allowed(schedule, final_rows))
+        << schedule.format_steps() << testing::PrintToString(final_rows);
+    ASSERT_EQ(execute_step(observer, schedule.get_reset_sql()).back(), "UPDATE 1");
+  }
+  EXPECT_GT(overlap_count, kScheduleCount / 2);
 }
 
 }  // namespace
