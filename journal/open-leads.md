@@ -78,8 +78,6 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 
 ## From reading the code
 
-- A table lock fails its open readers only when its holder ends. A `READ COMMITTED` reader that commits before the holder's rollback, or beside
-  DDL that is rolled back, can form a cycle with that holder's reads. Rule B of the design review, a counter at the request, would close that.
 - `WITH HOLD` is computed before deferred triggers, and `TRUNCATE` succeeds under the session's own open cursor. Each was seen once.
 - With 9,000 sessions that read old snapshots at once, half got `57P03` on a healthy cluster. That was seen once.
 - A restart of a sequence misses an open insert of a value that its client had fetched before, unless a default, trigger or lock ties the table to it.

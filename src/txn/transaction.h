@@ -133,6 +133,9 @@ class Transaction {
   [[nodiscard]] virtual bool has_outdated_writes() const { return false; }
   // Replaces confirm_result for a result that cannot show the effects of those writes.
   virtual Result<void> confirm_independent_result() { return {}; }
+  // Fails with kSerializationFailure if a commit that has been acknowledged by now has changed
+  // anything that was read after the first write under READ COMMITTED. Takes a round trip.
+  virtual Result<void> validate_tail_reads() { return {}; }
   // Confirms only the kSkipping reads of an interactive statement, as its commit would.
   virtual Result<void> confirm_skipping_reads() { return {}; }
 

@@ -1,44 +1,12 @@
-"""Two schedules give the holder of a table lock 40001, although nobody has written its tables.
+"""The holder of a SHARE lock gets 40001, although nobody has written its table.
 
-A second LOCK statement waits for a holder that commits, or a SHARE holder that has only read
-commits after another one that wrote a different table. With --control, the first holder has
-committed before the second begins.
+It has only read, and commits after another holder that wrote a different table. With --control,
+that one has committed before it begins.
 """
-import argparse
-from concurrent.futures import ThreadPoolExecutor, wait
+from harness import run_reproduction
+from second_table_lock_fails_after_wait import check_holders
 
-import psycopg
-from harness import BugFound, run_reproduction, start_cluster
+LOCK = "LOCK jobs IN SHARE MODE"
+WRITE = f"{LOCK}; INSERT INTO results VALUES (1)"
 
-BEGIN = "BEGIN ISOLATION LEVEL READ COMMITTED"
-# The statements of the holder that commits first, and those of the other holder.
-SCHEDULES = (
-    ("LOCK results", "LOCK jobs; LOCK results"),
-    ("LOCK jobs IN SHARE MODE; INSERT INTO results VALUES (1)", "LOCK jobs IN SHARE MODE"),
-)
-
-
-def reproduce_bug(options: argparse.Namespace) -> None:
-    with start_cluster(options, "--writers", 1) as cluster:
-        first, second = cluster.open_connection(), cluster.open_connection()
-        first.execute("CREATE TABLE jobs (id int); CREATE TABLE results (id int)")
-        failures = []
-        for first_sql, second_sql in SCHEDULES:
-            first.execute(f"{BEGIN}; {first_sql}")
-            if options.control:
-                first.execute("COMMIT")
-            future = ThreadPoolExecutor(1).submit(second.execute, f"{BEGIN}; {second_sql}")
-            wait([future], timeout=1)
-            if not options.control:
-                first.execute("COMMIT")
-            try:
-                future.result(timeout=30)
-                second.execute("COMMIT")
-            except psycopg.errors.SerializationFailure:
-                second.execute("ROLLBACK")
-                failures.append(second_sql)
-        if failures:
-            raise BugFound(f"expected both holders to commit, but got 40001 for {failures}")
-
-
-run_reproduction(reproduce_bug)
+run_reproduction(lambda options: check_holders(options, WRITE, LOCK))

@@ -19,8 +19,21 @@ bool are_columns_equal(const ColumnSchema& left, const ColumnSchema& right) {
          left.is_not_null == right.is_not_null;
 }
 
-// Returns whether the relation keeps its name, its rows, its columns and its checks. PostgreSQL
-// changes those only after the readers of the relation have ended.
+bool has_changed_relation(const StatementContext& context, TransactionRunner& runner,
+                          const Catalog& old_catalog, std::uint64_t old_schema_version) {
+  return std::ranges::any_of(context.used_trees.get_relation_ids(), [&](ObjectId id) {
+    return !has_same_definition(old_catalog, *context.catalog, id) ||
+           runner.has_tree_changed_since(get_exclusive_lock_id(id), old_schema_version);
+  });
+}
+
+Failure make_relation_conflict_error() {
+  return make_conflict_error(
+      "a schema change or lock of a relation that this transaction has read");
+}
+
+}  // namespace
+
 bool has_same_definition(const Catalog& old_catalog, const Catalog& catalog, ObjectId id) {
   const CatalogObject* const old_object = old_catalog.find_any_object(id);
   const CatalogObject* const object = catalog.find_any_object(id);
@@ -43,21 +56,6 @@ bool has_same_definition(const Catalog& old_catalog, const Catalog& catalog, Obj
          std::ranges::equal(old_table.checks, table.checks, {}, &CheckConstraint::name,
                             &CheckConstraint::name);
 }
-
-bool has_changed_relation(const StatementContext& context, TransactionRunner& runner,
-                          const Catalog& old_catalog, std::uint64_t old_schema_version) {
-  return std::ranges::any_of(context.used_trees.get_relation_ids(), [&](ObjectId id) {
-    return !has_same_definition(old_catalog, *context.catalog, id) ||
-           runner.has_tree_changed_since(get_exclusive_lock_id(id), old_schema_version);
-  });
-}
-
-Failure make_relation_conflict_error() {
-  return make_conflict_error(
-      "a schema change or lock of a relation that this transaction has read");
-}
-
-}  // namespace
 
 TreeId get_table_guard_tree(ObjectId table_id) {
   return get_system_tree(kFirstTableGuardTreeIndex + table_id % kTableGuardTreeCount);

@@ -19,6 +19,11 @@ Result<void> lock_view_guard(Transaction& transaction, ObjectId view_id);
 // The end of an ACCESS EXCLUSIVE lock of the table marks this id, which no tree has.
 [[nodiscard]] TreeId get_exclusive_lock_id(ObjectId table_id);
 
+// Returns whether the relation keeps its name, its rows, its columns and its checks. PostgreSQL
+// changes those only after the readers of the relation have ended.
+[[nodiscard]] bool has_same_definition(const Catalog& old_catalog, const Catalog& catalog,
+                                       ObjectId id);
+
 // Adds relation_id, or the tables below a view, to the reads of context.used_trees. If guard_mode
 // is set, reads the guard of each view.
 Result<void> record_relation_read(StatementContext& context, ObjectId relation_id,

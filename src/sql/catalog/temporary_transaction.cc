@@ -200,6 +200,7 @@ class TemporaryTransaction final : public Transaction, public TransactionWrapper
   Result<void> confirm_result(bool is_row_count) override {
     return target_.confirm_result(is_row_count);
   }
+  Result<void> validate_tail_reads() override { return target_.validate_tail_reads(); }
   [[nodiscard]] bool has_outdated_writes() const override { return target_.has_outdated_writes(); }
   Result<void> confirm_independent_result() override {
     return target_.confirm_independent_result();

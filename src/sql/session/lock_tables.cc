@@ -81,6 +81,17 @@ Result<void> read_all_rows(SessionContext& context, const TableSchema& table, Re
   return {};
 }
 
+// Reads the tables of the earlier LOCK statements, which have used old_catalog, at a new snapshot.
+Result<void> repeat_table_locks(SessionContext& context, const Catalog& old_catalog) {
+  for (const auto [id, is_shared] : context.transaction_state.execution.is_shared_by_locked_table) {
+    if (!has_same_definition(old_catalog, *context.catalog, id))
+      return make_conflict_error("a concurrent schema change");
+    TRY(read_all_rows(context, *context.catalog->find_object<TableSchema>(id),
+                      is_shared ? ReadMode::kValidated : ReadMode::kExclusive));
+  }
+  return {};
+}
+
 // Aborts the open transactions that PostgreSQL's lock of the table would have excluded.
 // fences_readers includes the READ COMMITTED ones that write, and have only searched the table.
 void fence_table(Transaction& transaction, const ExecutionState& execution, ObjectId table_id,
@@ -99,18 +110,26 @@ Result<void> lock_tables(const ast::LockTables& statement, SessionContext& conte
   // A read-only transaction validates nothing at its commit.
   if (statement.mode >= Mode::kMaintenance) TRY(context.check_writable("LOCK TABLE"));
   TRY(transactions.acquire_snapshot());
+  const std::shared_ptr<const Catalog> old_catalog = context.get_catalog();
+  bool has_new_snapshot = false;
   std::vector<ObjectId> locked_ids;
   // A name can stand for another table at the snapshot that follows the wait.
   for (std::vector<ObjectId> ids;
        (ids = TRY(resolve_table_ids(statement, context))) != locked_ids;) {
     TRY(acquire_named_locks(statement, context, ids));
     locked_ids = std::move(ids);
-    if (context.transaction_state.execution.has_new_lock) TRY(transactions.handle_new_lock());
-    TRY(statement.mode <= Mode::kMaintenance ? transactions.acquire_snapshot()
-                                             : transactions.begin_table_lock());
+    const bool has_new_lock = context.transaction_state.execution.has_new_lock;
+    if (statement.mode <= Mode::kMaintenance) {
+      if (has_new_lock) TRY(transactions.handle_new_lock());
+      TRY(transactions.acquire_snapshot());
+    } else {
+      if (has_new_lock) has_new_snapshot |= TRY(transactions.handle_new_table_lock());
+      TRY(transactions.begin_table_lock());
+    }
   }
   if (statement.mode <= Mode::kMaintenance) return {};
   WaitingStatement::declare_table_lock(context.get_shared_transaction());
+  if (has_new_snapshot) TRY(repeat_table_locks(context, *old_catalog));
   for (const ObjectId id : locked_ids) {
     const bool is_shared = statement.mode == Mode::kShare;
     TRY(read_all_rows(context, *context.catalog->find_object<TableSchema>(id),
@@ -153,6 +172,21 @@ Result<void> fence_locked_tables(SessionContext& context) {
     }
   }
   return {};
+}
+
+void fence_altered_tables(const SessionContext& context, Transaction& transaction,
+                          bool is_rollback) {
+  const Catalog& committed_catalog = *context.transaction_state.execution.snapshot_catalog;
+  for (const ObjectId id : context.used_trees.get_altered_table_ids()) {
+    const auto* table = committed_catalog.find_object<TableSchema>(id);
+    if (table == nullptr || is_temporary_id(id)) continue;
+    if (!is_rollback && table != context.catalog->find_object<TableSchema>(id)) continue;
+    // The fence of a tree would exempt the writes of this commit from earlier fences (C1).
+    if (is_rollback || !context.used_trees.has_written(*table))
+      transaction.mark_schema_change(get_fence_id(table->get_clustered_index().tree));
+    transaction.mark_schema_change(get_fence_id(get_table_guard_tree(id)));
+    transaction.mark_schema_change(get_exclusive_lock_id(id));
+  }
 }
 
 Result<void> exclude_open_writes(SessionContext& context) {

@@ -13,6 +13,12 @@ Result<void> lock_tables(const ast::LockTables& statement, SessionContext& conte
 // commits no write. Fails with kSerializationFailure if one has committed since the snapshot.
 Result<void> fence_locked_tables(SessionContext& context);
 
+// Makes the commit of transaction fail the open users of each table whose definition the session's
+// transaction has changed and not committed. PostgreSQL would have made that change wait for them.
+// is_rollback includes all changed tables, and otherwise only those that ROLLBACK TO has restored.
+void fence_altered_tables(const SessionContext& context, Transaction& transaction,
+                          bool is_rollback);
+
 // Call before the commit. Makes it fail or re-execute the writes of the locked tables that have an
 // earlier snapshot (C1), because PostgreSQL would have ordered them before or after the holder.
 Result<void> exclude_open_writes(SessionContext& context);

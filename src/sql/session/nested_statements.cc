@@ -61,6 +61,12 @@ bool reads_rows(const Plan& plan) {
          });
 }
 
+// With waiting, a refused NOWAIT repeats the enclosing statement once its row has changed.
+bool has_own_retry(const SessionContext& context, const Plan& plan) {
+  return context.row_waiter != nullptr && context.statement->has_open_scans &&
+         has_nowait_lock(plan);
+}
+
 // Makes the context use another snapshot, and increments depth, until it is destroyed.
 class SnapshotScope {
  public:
@@ -273,7 +279,8 @@ Result<std::unique_ptr<Transaction>> NestedStatementExecutor::open_own_snapshot(
     }
     if (context_.row_waiter != nullptr) {
       // A repeatable statement compares its reads only at its end, which polling never reaches.
-      if (!execution.has_slept || !record_embedded_read()) return nullptr;
+      if (!execution.has_slept || has_own_retry(context_, *plan->plan) || !record_embedded_read())
+        return nullptr;
       TRY(context_.row_waiter->prepare_side_effect());
     }
     if (plan->kind != StatementKind::kRead || !precedes_first_write(context_, transactions_))
@@ -384,7 +391,8 @@ Result<std::shared_ptr<CachedPlan>> NestedStatementExecutor::prepare_portal(
 Result<void> NestedStatementExecutor::start_portal(const std::shared_ptr<CachedPlan>& plan,
                                                    Portal& portal) {
   if (context_.statement->access_limit == TableAccess::kFull) {
-    if (plan && reads_rows(*plan->plan)) TRY(check_snapshot_age());
+    if (plan && reads_rows(*plan->plan) && !has_own_retry(context_, *plan->plan))
+      TRY(check_snapshot_age());
     const bool is_expression = plan && plan->kind == StatementKind::kRead &&
                                !plan->plan->uses_snapshot() && !scans_virtual_table(*plan->plan);
     return is_expression && !context_.needs_replay_entry()

@@ -215,6 +215,7 @@ Result<void> TransactionController::begin_statement(StatementKind kind, bool is_
   TRY(renew_snapshot(kind));
   TRY(check_relation_moves(context_));
   has_statement_in_batch_ = true;
+  has_only_table_locks_ = false;
   state_.execution.has_writing_statement |= kind != StatementKind::kRead;
   has_locking_statement_ |= kind >= StatementKind::kLocking;
   state_.execution.has_lock_refusal = false;
@@ -281,12 +282,25 @@ Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(PreparedS
 
 Result<void> TransactionController::begin_table_lock() {
   const bool follows_write = state_.execution.has_writing_statement;
+  const bool has_only_table_locks =
+      has_only_table_locks_ || (!follows_write && !state_.execution.has_read_tables);
   TRY(begin_statement(StatementKind::kLocking));
+  has_only_table_locks_ = has_only_table_locks;
   state_.execution.has_read_tables = true;
   const std::uint64_t fingerprint = std::hash<std::string_view>()("LOCK TABLE");
   record_statement(fingerprint);
   if (!follows_write || !is_interactive() || !get_options().is_read_committed) return {};
   return move_snapshot(/*may_share_sync_point=*/false);
+}
+
+Result<bool> TransactionController::handle_new_table_lock() {
+  // After a failed replacement, a ROLLBACK TO could continue without the reads of those tables.
+  const bool starts_over =
+      has_only_table_locks_ && is_interactive() && !state_.execution.has_savepoint;
+  if (starts_over)
+    state_.execution.has_read_tables = state_.execution.has_writing_statement = false;
+  TRY(handle_new_lock());
+  return starts_over;
 }
 
 Result<void> TransactionController::move_snapshot(bool may_share_sync_point, bool may_move) {
@@ -340,6 +354,15 @@ Result<void> TransactionController::record_plan(const Plan& plan) {
   };
   context_.sequences.begin_statement(plan.calls_setval,
                                      std::ranges::any_of(plan.accesses, is_read));
+  if (!plan.accesses.empty() && is_interactive() && get_options().is_read_committed) {
+    const std::set<ObjectId>& altered_ids = context_.used_trees.get_altered_table_ids();
+    has_read_under_table_lock_ =
+        has_read_under_table_lock_ || !state_.execution.is_shared_by_locked_table.empty() ||
+        std::ranges::any_of(altered_ids, [&](ObjectId id) {
+          return !is_temporary_id(id) &&
+                 state_.execution.snapshot_catalog->find_object<TableSchema>(id) != nullptr;
+        });
+  }
   std::optional<ReadMode> guard_mode;
   if (context_.settings.is_serializable()) {
     guard_mode = ReadMode::kValidated;
@@ -645,9 +668,23 @@ Result<void> TransactionController::publish_rollback() {
       !context_.shared.transaction_manager.is_available()) {
     return {};
   }
-  Result<void> result = fence_locked_tables(context_);
+  Result<void> result = fence_rolled_back_locks();
   state_.has_lost = !result && result.error()->code == ErrorCode::kSerializationFailure;
   return state_.has_lost ? std::move(result) : Result<void>();
+}
+
+// A transaction that has used a table before its lock counts as the earlier one in PostgreSQL. So
+// the reads under that lock must not precede its commit, as for a holder that commits.
+Result<void> TransactionController::fence_rolled_back_locks() {
+  if (!has_read_under_table_lock_) return fence_locked_tables(context_);
+  TRY(context_.transaction->validate_tail_reads());
+  if (!context_.used_trees.get_altered_table_ids().empty()) {
+    TRY(context_.independent_runner->run_one_shot({}, [&](Transaction& transaction) {
+      fence_altered_tables(context_, transaction, /*is_rollback=*/true);
+      return Result<void>();
+    }));
+  }
+  return fence_locked_tables(context_);
 }
 
 Result<void> TransactionController::fail(bool has_lost) {
@@ -735,6 +772,8 @@ Result<void> TransactionController::prepare_commit() {
   if (state_.execution.has_writing_statement) TRY(validate_described_relations(context_));
   TRY(context_.sequences.get_replaced_counters().prepare_commit());
   TRY(exclude_open_writes(context_));
+  if (has_read_under_table_lock_ && state_.execution.has_used_savepoint)
+    fence_altered_tables(context_, *context_.transaction, /*is_rollback=*/false);
   const ExecutionState& execution = state_.execution;
   const bool is_replay = execution.kind == ExecutionKind::kReplay;
   if (execution.has_writing_statement || is_replay || context_.settings.is_serializable())
@@ -908,7 +947,8 @@ void TransactionController::end_transaction(bool is_committed) {
   context_.evaluation.random.counter = 0;
   if (state_.may_be_retry) retry_detector_.end_transaction(state_.has_lost);
   privilege_catalog_.reset();
-  has_locking_statement_ = has_provisional_snapshot_ = false;
+  has_locking_statement_ = has_provisional_snapshot_ = has_read_under_table_lock_ = false;
+  has_only_table_locks_ = false;
   outdated_writes_ = {};
   inherited_modes_.modes.clear();
   undo_log_.clear_savepoints();

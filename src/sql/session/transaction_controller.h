@@ -63,6 +63,9 @@ class TransactionController {
   Result<void> begin_statement(StatementKind kind, bool is_repeatable = false);
   // Replaces begin_statement for a LOCK TABLE that reads the rows.
   Result<void> begin_table_lock();
+  // Like handle_new_lock. If only such statements precede, takes a new snapshot and returns true.
+  // The caller must then read their tables again.
+  Result<bool> handle_new_table_lock();
 
   // Calls begin_statement for the plan of statement, and returns the plan for the resulting
   // catalog. has_reading_arguments says that the caller will compute parameters from tables.
@@ -187,6 +190,7 @@ class TransactionController {
   Result<void> commit_interactive();
   Result<void> replay_transaction(Error conflict);
   Result<void> publish_rollback();
+  Result<void> fence_rolled_back_locks();
   // Discards the writes of an interactive transaction.
   void discard_transaction();
   void end_transaction(bool is_committed);
@@ -208,6 +212,10 @@ class TransactionController {
   bool has_synchronized_batch_ = false;
   bool has_statement_in_batch_ = false;
   bool has_provisional_snapshot_ = false;
+  // Under READ COMMITTED, a query has followed LOCK TABLE or a change of a committed table.
+  bool has_read_under_table_lock_ = false;
+  // Each statement so far was a LOCK TABLE that reads the rows.
+  bool has_only_table_locks_ = false;
   OutdatedWrites outdated_writes_;
 };
 

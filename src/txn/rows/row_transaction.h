@@ -80,6 +80,7 @@ class RowTransaction final : public Transaction {
   Result<void> confirm_result(bool is_row_count) override;
   [[nodiscard]] bool has_outdated_writes() const override { return has_outdated_writes_; }
   Result<void> confirm_independent_result() override;
+  Result<void> validate_tail_reads() override;
   // Also fails if an earlier statement has read stale data.
   Result<void> confirm_all_reads() {
     TRY(confirm_reads(0));

@@ -105,6 +105,18 @@ Result<void> RowTransaction::confirm_independent_result() {
   return result;
 }
 
+Result<void> RowTransaction::validate_tail_reads() {
+  if (!is_in_tail()) return {};
+  reads_.end_read();
+  const SyncPointRef point = services_.sync_points.request_point();
+  TRY(fiber_.wait_for_round(point->round));
+  TRY(compare_reads(first_read_of_second_statement_, point, ReadMode::kSnapshot,
+                    ReadMode::kExclusive, /*is_tail_check=*/true));
+  if (is_stale_)
+    return make_conflict_error("a concurrent update of a row that was read under a table lock");
+  return {};
+}
+
 bool RowTransaction::is_move_due() {
   const Duration age = services_.writer.get_context().get_time() - last_move_time_;
   return get_reads().size() <= kCheapMoveReadCount ||
