@@ -7,6 +7,7 @@ An independent model tester, as a lead without a script.
 ## Symptom
 
 An `INSERT` in a transaction block never ended if its unique key differed in each execution, and its trigger read a busy row.
+A serial key sufficed if the trigger updated the new row.
 
 ## Cause
 

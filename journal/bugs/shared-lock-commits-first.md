@@ -40,4 +40,4 @@ that leaf. In two runs of shared lockers on one leaf, they committed about half 
 
 `SkipLockedTest.SharedLockThatCommitsFirstFailsOnlyTheExclusiveHolderOfItsRow` and
 `SkipLockedTest.SharedHolderThatCommitsFirstFailsOnlyTheExclusiveLockersOfItsRow`.
-`tests/known_issues/named_shared_lock_fails_large_transaction.py` shows the cost.
+[A later fix](named-shared-lock-fails-large-transaction.md) removes a part of the cost.

@@ -272,6 +272,7 @@ Result<Runner::Outcome> Runner::commit_rows(RowTransaction& transaction, RetrySt
                      .reason = {.page = *leaf,
                                 .conflicting_slot = writer_.get_reader().find_last_writer(*leaf)}};
     }
+    TRY(advance_past_shared_locks(writer_, fiber_, pages.get_view(), *prepared.attempt));
     return commit_pages(std::move(prepared), retry_state, transaction.get_options().max_retries);
   }
   // The placement is a one-shot transaction, so it follows the writer's undecided attempts, and is

@@ -2,9 +2,10 @@
 
 All sessions have quorate.on_conflict = wait. Each execution had another unique key, and so a new
 lock, after which the reads of its trigger had to be current. They never were, because the trigger
-reads a busy row. Likewise, a trigger never reached its setval, which needs all locks first.
+reads a busy row. A generated key had that effect if the trigger changed its row. A setval, which
+needs all locks first, must be reached too.
 
---control inserts a constant key.
+--control inserts constant keys.
 """
 import argparse
 import threading
@@ -14,13 +15,11 @@ from harness import BugFound, run_reproduction, start_cluster
 
 SCHEMA = """
 CREATE TABLE counters AS SELECT 0 AS total; CREATE SEQUENCE positions;
-CREATE TABLE events (token text UNIQUE);
+CREATE TABLE events (id serial PRIMARY KEY, token text UNIQUE, is_handled bool);
 CREATE FUNCTION handle_event() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
-  IF NEW.token LIKE 'read%' THEN
-    PERFORM total FROM counters; PERFORM pg_sleep(0.2);
-  ELSE
-    PERFORM setval('positions', 5);
-  END IF;
+  IF NEW.token LIKE 'setval%' THEN PERFORM setval('positions', 5); RETURN NULL; END IF;
+  IF NEW.token IS NULL THEN UPDATE events SET is_handled = true WHERE id = NEW.id; END IF;
+  PERFORM total FROM counters; PERFORM pg_sleep(0.2);
   RETURN NULL; END$$;
 CREATE TRIGGER on_event AFTER INSERT ON events FOR EACH ROW EXECUTE FUNCTION handle_event()"""
 SETTINGS = "-c quorate.on_conflict=wait -c statement_timeout=20s"
@@ -40,20 +39,22 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         thread = threading.Thread(target=update_counter)
         thread.start()
         suffix = "''" if options.control else "clock_timestamp()"
+        rows = [f"DEFAULT, 'read' || {suffix}", f"DEFAULT, 'setval' || {suffix}",
+                "0" if options.control else "DEFAULT"]
         try:
-            for prefix in ("read", "setval"):
+            for row in rows:
                 session.execute("BEGIN")
                 try:
-                    session.execute(f"INSERT INTO events VALUES ('{prefix}' || {suffix})")
+                    session.execute(f"INSERT INTO events VALUES ({row})")
                 except psycopg.errors.QueryCanceled:
-                    failures.append(prefix)
+                    failures.append(row)
                 session.execute("COMMIT")
         finally:
             finished.set()
             thread.join()
         row_count = session.execute("TABLE events").rowcount
-    if failures or row_count != 2:
-        raise BugFound(f"expected 2 rows, got {row_count}; these timed out: {failures}")
+    if failures or row_count != len(rows):
+        raise BugFound(f"expected {len(rows)} rows, got {row_count}; these timed out: {failures}")
 
 
 run_reproduction(reproduce_bug)

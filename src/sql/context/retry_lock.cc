@@ -32,7 +32,8 @@ Result<void> RetryLock::acquire_request(TransactionRunner& runner, LockOwner own
   }
   LockRequest request{key_->first, key_->second, owner};
   if (Result<bool> result = manager_.acquire_lock(runner, request, options); !result) {
-    if (result.error()->code == ErrorCode::kLockNotAvailable) return {};
+    const ErrorCode code = result.error()->code;
+    if (code == ErrorCode::kLockNotAvailable || code == ErrorCode::kDeadlockDetected) return {};
     return Failure(std::move(result.error()));
   }
   request_ = request;

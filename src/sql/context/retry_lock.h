@@ -25,7 +25,7 @@ class RetryLock {
   void record_outcome(bool has_lost);
   [[nodiscard]] bool is_unused() const { return !key_; }
 
-  // Call before the first snapshot of a transaction. Requires that owner has no request.
+  // Call before the first snapshot of a transaction.
   Result<void> acquire_request(TransactionRunner& runner, LockOwner owner, LockOptions options);
   // Passes the granted request to the caller if it is for key, and otherwise releases it.
   std::optional<LockRequest> take_request(const LockKey& key);

@@ -62,7 +62,8 @@ Result<bool> SessionLocks::acquire_advisory_lock(const LockName& name, LockMode 
   // A fixed snapshot cannot always move, so it gives up its pages only if it has to wait.
   const auto postpone_turn = [&] {
     if (context_.is_one_shot() || context_.transaction == nullptr) return;
-    if (has_fixed_snapshot && locks_.empty() && context_.transaction_state.may_be_retry) {
+    if (has_fixed_snapshot && transaction_locks_.empty() &&
+        context_.transaction_state.may_be_retry) {
       retry_lock_.record_wait(key);
     }
     context_.transaction_state.execution.has_postponed_turn |=
@@ -93,10 +94,13 @@ Result<bool> SessionLocks::acquire_advisory_lock(const LockName& name, LockMode 
 }
 
 Result<void> SessionLocks::acquire_retry_lock() {
-  if (!locks_.empty()) return {};
-  return retry_lock_.acquire_request(
-      *context_.independent_runner, owner_,
-      {.lock_timeout = context_.settings.get_values().lock_timeout, .poll_timer = &poll_timer_});
+  if (!transaction_locks_.empty()) return {};
+  const SettingValues& values = context_.settings.get_values();
+  return retry_lock_.acquire_request(*context_.independent_runner, owner_,
+                                     {.has_other_requests = !locks_.empty(),
+                                      .lock_timeout = values.lock_timeout,
+                                      .deadlock_timeout = values.deadlock_timeout,
+                                      .poll_timer = &poll_timer_});
 }
 
 bool SessionLocks::release_session_lock(const LockName& name, LockMode mode) {

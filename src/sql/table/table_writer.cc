@@ -62,6 +62,12 @@ bool has_key_from_sequence(const StatementContext& context, const TableSchema& t
                              });
 }
 
+// Among volatile keys, the request also covers the statement's later changes of its new row.
+bool needs_generated_key_turn(const RowWaiter* waiter, const IndexSchema& index) {
+  return waiter != nullptr &&
+         (waiter->has_volatile_keys() || (waiter->has_cyclic_keys() && !index.columns.empty()));
+}
+
 // In PostgreSQL, a unique check waits for a transaction that has changed the existing row.
 void record_duplicate_key(StatementContext& context, const TableSchema& table,
                           std::string_view row_key) {
@@ -364,8 +370,7 @@ Result<void> TableWriter::insert_encoded_row(StatementContext& context, std::spa
   TRY(fit_row(context));
   const IndexSchema& index = table_->get_clustered_index();
   Transaction& transaction = *context.transaction;
-  if (!is_generated || (context.row_waiter != nullptr && context.row_waiter->has_cyclic_keys() &&
-                        !index.columns.empty())) {
+  if (!is_generated || needs_generated_key_turn(context.row_waiter, index)) {
     request_row_turn(context, *table_, index, row_key_, RowMode::kNoKeyUpdate,
                      RowRequestKind::kNewKey);
   }

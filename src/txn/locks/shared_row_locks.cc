@@ -56,4 +56,28 @@ Result<bool> has_only_compatible_locks(ReadView& view, ReadView& new_view, const
   return earlier && later ? !has_conflicting_use(*earlier, *later, read.mode) : earlier == later;
 }
 
+Result<void> advance_past_shared_locks(Writer& writer, ClientFiber& fiber, ReadView& view,
+                                       WriteSet& write_set) {
+  std::optional<ReadView> new_view;
+  for (PageAccess& access : write_set.pages) {
+    if (access.is_private ||
+        writer.get_reader().find_newest_version(access.page) <= access.base_version)
+      continue;
+    // Each return leaves a conflict, so the other leaves do not matter.
+    if (access.kind != RecordKind::kRead) return {};
+    const Result<PageHandle> before = view.read_page(access.page);
+    if (!before || before->version != access.base_version || !before->image->is_leaf()) return {};
+    if (!new_view)
+      new_view.emplace(writer.get_reader(), fiber, Visibility::kCommitted,
+                       TRY(fiber.open_snapshot()));
+    const PageHandle after = TRY(new_view->read_page(access.page));
+    if (!after.image->is_leaf() ||
+        before->version + count_shared_versions(*before->image, *after.image) != after.version) {
+      return {};
+    }
+    access.base_version = after.version;
+  }
+  return {};
+}
+
 }  // namespace quorate

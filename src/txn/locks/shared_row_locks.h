@@ -32,4 +32,9 @@ Result<std::vector<SharedRowLock>> select_named_rows(Writer& writer, ClientFiber
 Result<bool> has_only_compatible_locks(ReadView& view, ReadView& new_view, const KeyRead& read,
                                        PageRead leaf);
 
+// Makes write_set, which has read view, validate the newest version of each leaf that it does not
+// write, if only shared locks have changed that. Requires the writer's lock. Can suspend.
+Result<void> advance_past_shared_locks(Writer& writer, ClientFiber& fiber, ReadView& view,
+                                       WriteSet& write_set);
+
 }  // namespace quorate

@@ -79,6 +79,7 @@ void RowWaiter::request_row(std::uint32_t relation_id, TreeId tree, std::string_
       if (previous.kind == kTransient && kind != kTransient) previous.kind = kHeld;
       return;
     }
+    if (has_volatile_keys_ && previous.kind == kNewKey && kind == kHeld) kind = kNewKey;
     previous_index = std::exchange(entry->second, requests_.size());
   }
   requests_.push_back({.row = row,

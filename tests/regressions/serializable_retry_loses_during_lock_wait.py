@@ -1,6 +1,5 @@
 """A SERIALIZABLE transaction updates a busy row, and then waits over 1 s for a contended advisory
-lock, while its session holds another one. Its retries lose too. --control takes the lock first.
-Depends on timing.
+lock, while its session holds another one. Its retries lost too. --control takes the lock first.
 """
 import argparse
 import contextlib
