@@ -16,8 +16,16 @@ call shows only if it is the type of a column.
 
 ## Fix
 
-None, and none was built. The stored definitions equal those that a user can create on purpose today, so a repair
-would have to guess. The changelog says how to find and repair them.
+None is possible, because the catalog lacks the information. The fixture and the sources of the releases show:
+
+| Case | What is stored | What else stores the same |
+|---|---|---|
+| Default | `'2024-01-01 10:00:00'::timestamp`, without the fraction | A default that was written without one |
+| Twin | Two constraints with consecutive ids | `CREATE TABLE` with one, then `ADD CONSTRAINT`. PostgreSQL keeps both, and dropping both would admit duplicates |
+| View | Its text, in catalog format 4 | 0.2.0 and 0.3.0, which write that format too, and whose result is already PostgreSQL's |
+
+The missing locale option identifies a cluster of 0.1.0, but not the release that created one of its views. The
+changelog says how to find and repair these definitions.
 
 ## Cost
 

@@ -221,11 +221,9 @@ Failure make_duplicate_error(const RoutineSchema& routine) {
                     routine.get_kind_name(), routine.name);
 }
 
-// Fails if routine could take over a stored call of another one. old is its previous version, or
-// null.
-Result<void> check_no_captured_call(StatementContext& context, ObjectId namespace_id,
-                                    const RoutineSchema& routine, const RoutineSchema* old) {
-  const Catalog& catalog = *context.catalog;
+// Returns the routines whose calls routine could take over. old is its previous version, or null.
+std::set<ObjectId> list_rival_ids(const Catalog& catalog, ObjectId namespace_id,
+                                  const RoutineSchema& routine, const RoutineSchema* old) {
   std::set<ObjectId> rival_ids;
   for (const RoutineSchema* other :
        catalog.list_routines(catalog.get_namespace_name(namespace_id), routine.name)) {
@@ -236,13 +234,48 @@ Result<void> check_no_captured_call(StatementContext& context, ObjectId namespac
     }
     if (competes && other->kind != RoutineKind::kTriggerFunction) rival_ids.insert(other->id);
   }
-  if (TRY(is_named_by_stored_sql(context, rival_ids))) {
-    return make_error(ErrorCode::kFeatureNotSupported,
-                      "overloading {} with as many arguments is not supported while a view, "
-                      "default or constraint calls it",
-                      routine.name);
+  return rival_ids;
+}
+
+Failure make_capture_error(std::string_view name) {
+  return make_error(ErrorCode::kFeatureNotSupported,
+                    "overloading {} with as many arguments is not supported while a view, "
+                    "default or constraint calls it",
+                    name);
+}
+
+// Returns the objects that each stored call of one of routine_ids resolves to, or nullopt for a
+// definition that does not bind.
+Result<std::vector<std::optional<std::vector<ObjectId>>>> resolve_stored_calls(
+    StatementContext& context, const Catalog& catalog, const std::set<ObjectId>& routine_ids) {
+  std::vector<std::optional<std::vector<ObjectId>>> resolutions;
+  const auto add_resolution = [&](const Result<BindingTrace>& trace) {
+    resolutions.push_back(trace ? std::optional(trace->named_objects) : std::nullopt);
+  };
+  const auto is_selected = [&](ObjectId id) { return routine_ids.contains(id); };
+  for (const Dependency& dependency : TRY(list_dependencies(catalog))) {
+    if (is_selected(dependency.referenced_id))
+      add_resolution(trace_dependency(context, dependency));
   }
-  return {};
+  for (const ViewSchema* view : catalog.list_objects<ViewSchema>()) {
+    if (std::ranges::any_of(view->dependencies, is_selected))
+      add_resolution(trace_view(context, *view));
+  }
+  TRY(context.transaction->check_for_interrupt());
+  return resolutions;
+}
+
+// PostgreSQL's dump can create an overload after a definition that calls another. Fails only if
+// that call then resolves differently.
+Result<void> put_dumped_overload(CatalogEditor& editor, RoutineSchema routine,
+                                 const std::set<ObjectId>& rival_ids) {
+  const Catalog& old_catalog = editor.get_catalog();
+  const auto old_calls = TRY(resolve_stored_calls(editor.get_context(), old_catalog, rival_ids));
+  const std::string name = routine.name;
+  TRY(editor.put_object(std::move(routine)));
+  if (TRY(resolve_stored_calls(editor.get_context(), old_catalog, rival_ids)) == old_calls)
+    return {};
+  return make_capture_error(name);
 }
 
 }  // namespace
@@ -304,9 +337,14 @@ Result<void> create_routine(CatalogEditor& editor, const ast::CreateRoutine& sta
     routine.is_public = old->is_public;
     routine.comment = old->comment;
   }
-  TRY(check_no_captured_call(editor.get_context(), namespace_id, routine, old));
+  const std::set<ObjectId> rival_ids =
+      list_rival_ids(editor.get_catalog(), namespace_id, routine, old);
+  const bool may_capture_call = TRY(is_named_by_stored_sql(editor.get_context(), rival_ids));
+  if (may_capture_call && (old != nullptr || !editor.get_context().is_loading_dump()))
+    return make_capture_error(routine.name);
   routine.id = old != nullptr ? old->id : TRY(editor.allocate_member_id(namespace_id));
   editor.get_result().routine_id = routine.id;
+  if (may_capture_call) return put_dumped_overload(editor, std::move(routine), rival_ids);
   if (old != nullptr &&
       binder::get_result_column_name(*old) != binder::get_result_column_name(routine))
     return put_renamed_object(editor, old->id, std::move(routine));
@@ -322,7 +360,9 @@ Result<void> alter_routine(CatalogEditor& editor, const ast::AlterRoutine& state
     const ObjectId namespace_id = catalog.get_namespace_id_of(routine.id);
     if (find_same_signature(catalog, namespace_id, routine) != nullptr)
       return make_duplicate_error(routine);
-    TRY(check_no_captured_call(editor.get_context(), namespace_id, routine, nullptr));
+    if (TRY(is_named_by_stored_sql(editor.get_context(),
+                                   list_rival_ids(catalog, namespace_id, routine, nullptr))))
+      return make_capture_error(routine.name);
     if (routine.kind != RoutineKind::kTriggerFunction &&
         TRY(is_named_by_stored_sql(editor.get_context(), {routine.id}))) {
       return make_error(

@@ -88,10 +88,12 @@ Result<Value> evaluate_get_indexdef(StatementContext& context, Arguments argumen
   const std::optional<RelationEntry> relation = find_relation(context, arguments[0]);
   if (!relation || relation->index == nullptr) return Value();
   IndexSchema schema = *relation->index;
-  schema.predicate_sql = TRY(format_visible_expression(context, schema.predicate_sql));
+  schema.predicate_sql =
+      TRY(format_visible_expression(context, schema.predicate_sql, relation->table));
   for (IndexColumn& column : schema.columns) {
     if (!column.expression) continue;
-    column.expression->sql = TRY(format_visible_expression(context, column.expression->sql));
+    column.expression->sql =
+        TRY(format_visible_expression(context, column.expression->sql, relation->table));
   }
   const IndexReference index{relation->table, &schema};
   const auto number =
@@ -116,7 +118,7 @@ Result<Value> evaluate_get_constraintdef(StatementContext& context, Arguments ar
   CheckConstraint check;
   if (constraint->check != nullptr) {
     check = *std::exchange(constraint->check, &check);
-    check.sql = TRY(format_visible_expression(context, check.sql));
+    check.sql = TRY(format_visible_expression(context, check.sql, constraint->table));
     if (constraint->domain != nullptr) {
       check.sql = TRY(format_domain_check(TRY(parse_expression(check.sql))));
     }
@@ -333,8 +335,10 @@ Result<Value> evaluate_acldefault(StatementContext& context, Arguments arguments
 Result<Value> evaluate_get_expr(StatementContext& context, Arguments arguments) {
   const std::string_view sql = arguments[0].get_string();
   if (is_partition_bound(sql)) return arguments[0];
-  if (arguments[1].get_integer() != 0)
-    return make_value(TRY(format_visible_expression(context, sql)));
+  if (arguments[1].get_integer() != 0) {
+    const auto* table = context.catalog->find_object<TableSchema>(get_object_id(arguments[1]));
+    return make_value(TRY(format_visible_expression(context, sql, table)));
+  }
   // Without a relation, it can be the list in pg_proc.proargdefaults.
   constexpr std::string_view kPrefix = "ROW(";
   const std::string row =

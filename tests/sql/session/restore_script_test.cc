@@ -152,6 +152,15 @@ TEST_F(RestoreScriptTest, KeepsTheLiteralsOfAViewOfAnEarlierRelease) {
               has_responses("{00:00:00}"));
 }
 
+TEST_F(RestoreScriptTest, DumpsBothOperandsOfADomainArrayComparisonInOneType) {
+  session_.run_statements(
+      "CREATE DOMAIN weight AS int; CREATE TABLE loads (items weight[] CHECK (items <> '{}'));"
+      "SET search_path = ''");
+  EXPECT_THAT(session_.select_rows(
+                  "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'c'"),
+              has_responses("CHECK ((items::integer[] <> '{}'::integer[]))"));
+}
+
 TEST_F(RestoreScriptTest, RemovesTheCastThatAnEarlierReleaseGaveToARowLiteral) {
   const char* const creation =
       "CREATE FUNCTION count_hubs(items hubs[] DEFAULT '{}'::composite[]) RETURNS int "

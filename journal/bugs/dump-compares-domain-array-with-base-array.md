@@ -1,0 +1,26 @@
+# PostgreSQL refused a dumped `CHECK` on an array of a domain
+
+## Found by
+
+A run of each SQL test script, followed by a dump from and to PostgreSQL.
+
+## Symptom
+
+`CHECK (items <> '{}')` failed with `42883`, and its table was missing.
+
+## Cause
+
+The literal is stored as an array of the base type, and PostgreSQL has no operator for that pair.
+
+## Fix
+
+A dump casts such a column to the base type too. Storing the literal with the domain was rejected, because that cast is
+not immutable.
+
+## Cost
+
+Only a column that is a direct operand gets the cast. In PostgreSQL, `ON CONFLICT` needs it too to infer such an index.
+
+## Test
+
+`RestoreScriptTest.DumpsBothOperandsOfADomainArrayComparisonInOneType`
