@@ -12,6 +12,7 @@
 #include "sql/catalog/object_names.h"
 #include "sql/context/session_context.h"
 #include "sql/plan/privileges.h"
+#include "writer/page_reader.h"
 
 namespace quorate {
 namespace {
@@ -188,7 +189,12 @@ Result<Value> find_transaction_id(SessionContext& context, Arguments /*arguments
 
 Result<Value> assign_transaction_id(SessionContext& context, Arguments arguments) {
   TransactionState& state = context.transaction_state;
-  if (!state.id) state.id = TRY(context.shared.outcomes.allocate_id(state.release_count_at_start));
+  if (!state.id) {
+    OutcomeLog& outcomes = context.shared.outcomes;
+    state.id = TRY(outcomes.allocate_id(
+        state.imported_snapshot ? outcomes.find_release_count(state.imported_snapshot->start_time)
+                                : state.release_count_at_start));
+  }
   state.execution.has_requested_id = true;
   return find_transaction_id(context, arguments);
 }

@@ -76,6 +76,13 @@ TransactionId TransactionId::unpack(std::int64_t packed) {
 OutcomeLog::OutcomeLog(EventLoop& loop, TransactionManager& manager)
     : loop_(loop), manager_(manager), background_fibers_(loop, kBackgroundStackBytes) {}
 
+std::uint64_t OutcomeLog::find_release_count(MonotonicTime snapshot_time) {
+  const MutexLock lock(mutex_);
+  const auto first_later = std::ranges::find_if(
+      free_lanes_, [&](const FreeLane& lane) { return lane.release_time >= snapshot_time; });
+  return first_later == free_lanes_.begin() ? 0 : std::prev(first_later)->release_count;
+}
+
 Result<TransactionId> OutcomeLog::allocate_id(std::uint64_t release_count_at_start) {
   const WriterEpoch writer_epoch = manager_.get_writer_epoch();
   const MutexLock lock(mutex_);
@@ -186,7 +193,8 @@ void OutcomeLog::free_lane(TransactionId id, bool starts_run) {
   lane->is_aborting = false;
   ++lane->counter;
   if (starts_run) lane->run_start = lane->counter;
-  if (lane->counter < kCounterCount) free_lanes_.push_back({++release_count_, id.lane_index});
+  if (lane->counter < kCounterCount)
+    free_lanes_.push_back({++release_count_, id.lane_index, loop_.get_time()});
 }
 
 }  // namespace quorate

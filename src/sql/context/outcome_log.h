@@ -45,6 +45,9 @@ class OutcomeLog {
   // A transaction reads this before it takes its snapshot, and passes it to allocate_id.
   [[nodiscard]] std::uint64_t get_release_count() const { return release_count_; }
 
+  // Replaces get_release_count for a snapshot that was taken at snapshot_time.
+  [[nodiscard]] std::uint64_t find_release_count(MonotonicTime snapshot_time);
+
   // Every id must be passed to release_id.
   Result<TransactionId> allocate_id(std::uint64_t release_count_at_start);
 
@@ -74,6 +77,7 @@ class OutcomeLog {
     // The value of release_count_ after the release.
     std::uint64_t release_count;
     std::uint32_t lane_index;
+    MonotonicTime release_time;
   };
 
   // Returns nullptr if the lanes belong to a later epoch than id.

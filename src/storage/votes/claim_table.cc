@@ -8,8 +8,8 @@
 namespace quorate {
 namespace {
 
-// A claim expires when its renewal is overdue by this much, and when its writer has sent no update
-// for this long.
+// A claim expires when its renewal is overdue by at least this much, and when its writer has sent
+// no update for this long.
 constexpr std::uint64_t kExpiryTicks = 5;
 // A notice with this version revokes the earlier ones.
 constexpr PageVersion kUnreachableVersion = std::numeric_limits<PageVersion>::max();
@@ -72,11 +72,14 @@ void ClaimTable::handle(NodeId sender, const ClaimUpdate& update) {
     Claimants& claimants = pages_[claim.page];
     const auto* const younger = std::ranges::find_if(
         claimants, [&](const Claimant& other) { return other.claim.priority > claim.priority; });
+    // The ticks of a busy writer stretch, which adds up over the interval of a large transaction.
+    const std::uint64_t lifetime_ticks =
+        claim.renewal_ticks + std::max(kExpiryTicks, std::uint64_t{2} * claim.renewal_ticks);
     claimants.insert(
         younger, {.node = sender,
                   .slot = update.slot,
                   .claim = claim,
-                  .expiry_tick = context_.get_tick_count() + claim.renewal_ticks + kExpiryTicks,
+                  .expiry_tick = context_.get_tick_count() + lifetime_ticks,
                   .has_turn = previous && previous->has_turn && previous->claim.id == claim.id});
     mark_changed(claim.page);
     if (claim.purpose != ClaimPurpose::kOther) announcer_.record_claim(claim.page, update.slot);

@@ -11,8 +11,16 @@ constexpr std::uint32_t kScansPerMerge = 64;
 
 }  // namespace
 
-void MaintenanceQueue::count_empty_leaf_scan(PageId page, TreeKey leaf) {
-  if (empty_leaf_scan_counts_.size() == kMaxEmptyLeafCount) empty_leaf_scan_counts_.clear();
+void MaintenanceQueue::count_empty_leaf_scan(PageId page, TreeKey leaf, MonotonicTime now) {
+  if (empty_leaf_scan_counts_.size() == kMaxEmptyLeafCount) {
+    empty_leaf_scan_counts_.clear();
+    overflow_report_count_ = kMaxEmptyLeafCount;
+  }
+  // With this many empty leaves, none may ever reach kScansPerMerge.
+  if (overflow_report_count_ > 0) {
+    --overflow_report_count_;
+    if (!underfull_leaves_.contains(page)) add_underfull_leaf(page, leaf, now);
+  }
   if (++empty_leaf_scan_counts_[page] < kScansPerMerge) return;
   empty_leaf_scan_counts_.erase(page);
   const TreeId tree = leaf.tree;

@@ -52,7 +52,7 @@ class MaintenanceQueue {
   WorkQueue<TreeKey>& get_scanned_empty_leaves() { return scanned_empty_leaves_; }
 
   // Queues an empty leaf that many scans pass through, as at the head of a queue table.
-  void count_empty_leaf_scan(PageId page, TreeKey leaf);
+  void count_empty_leaf_scan(PageId page, TreeKey leaf, MonotonicTime now);
 
   // Restarts the page's delay if it is already queued.
   void add_underfull_leaf(PageId page, TreeKey leaf, MonotonicTime now);
@@ -68,6 +68,8 @@ class MaintenanceQueue {
   WorkQueue<TreeKey> contention_splits_{/*max_item_count=*/65'536, /*max_batch_size=*/4096};
   WorkQueue<TreeKey> scanned_empty_leaves_{/*max_item_count=*/4096, /*max_batch_size=*/16};
   absl::btree_map<PageId, std::uint32_t> empty_leaf_scan_counts_;
+  // After that has overflowed, this many further empty leaves are queued as underfull ones too.
+  std::size_t overflow_report_count_ = 0;
   // Indexed by a hash of the page.
   std::array<std::atomic<PageId>, 4096> reported_pages_{};
   absl::btree_set<Separator> recent_reports_;

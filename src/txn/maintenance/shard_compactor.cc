@@ -5,6 +5,7 @@
 #include "base/probe.h"
 #include "btree/search.h"
 #include "txn/rows/row_transaction.h"
+#include "txn/transaction_internals.h"
 
 namespace quorate {
 namespace {
@@ -176,6 +177,8 @@ Result<void> ShardCompactor::compact_batch(Runner& runner, TreeId tree,
   reader.reset();
   if (cancellations.empty()) return {};
   const auto cancel_markers = [&](Transaction& transaction) -> Result<void> {
+    // Q4: this changes no row.
+    get_page_transaction(transaction).declare_row_turns();
     for (const Cancellation& cancellation : cancellations) {
       TRY(cancel_marker(transaction, tree, cancellation));
     }

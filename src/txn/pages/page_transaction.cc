@@ -524,10 +524,11 @@ void PageTransaction::report_missing_separator(const Separator& separator) {
 
 void PageTransaction::report_empty_leaf(TreeId tree, PageId leaf, std::string_view key) {
   if (spiller_.is_private(tree)) return;
-  writer_.get_monitor().dispatch_task(
-      [&maintenance = maintenance_, leaf, tree_key = TreeKey{tree, std::string(key)}]() mutable {
-        maintenance.count_empty_leaf_scan(leaf, std::move(tree_key));
-      });
+  writer_.get_monitor().dispatch_task([&maintenance = maintenance_, leaf,
+                                       tree_key = TreeKey{tree, std::string(key)},
+                                       now = writer_.get_context().get_time()]() mutable {
+    maintenance.count_empty_leaf_scan(leaf, std::move(tree_key), now);
+  });
 }
 
 // The root of a private tree may be spilled, so a merge could reach its pages.

@@ -152,6 +152,35 @@ TEST_F(InterferenceScenario, ClaimsOfALargeTransactionArePacedAndEndWithItsWrite
   EXPECT_EQ(rival.outcome, Outcome::kCommitted);
 }
 
+TEST_F(InterferenceScenario, ClaimsOfALargeTransactionOutlastStretchedTicks) {
+  constexpr int kRowCount = 20'000;
+  const std::string value(1500, 'a');
+  load_rows(kWriterA, kRowCount, value);
+  int execution_count = 0;
+  const TransactionRecord& update =
+      start(kWriterA, plan_one_shot([&](Transaction& transaction) -> Result<void> {
+              ++execution_count;
+              TRY(write_rows(transaction, kRowCount, std::string(1499, 'a') + 'b'));
+              sleep_fiber(4s);
+              return {};
+            }));
+  run_for(1s);
+  commit_key(kWriterB, get_tree(0), make_key(0), value);
+  wait_until([&] { return execution_count == 2; });
+
+  start(kWriterB, plan_one_shot([](Transaction& transaction) {
+          return transaction.put(get_tree(0), make_key(1), "d");
+        }));
+  for (int count = 0; count < 50; ++count) {
+    set_paused(kWriterA, true);
+    run_for(30ms);
+    set_paused(kWriterA, false);
+    run_for(1ms);
+  }
+  wait_until([&] { return update.has_ended() || execution_count > 2; });
+  EXPECT_EQ(execution_count, 2);
+}
+
 TEST_F(InterferenceScenario, QueueIsNotSplitAndKeepsFewEmptyLeaves) {
   load_rows(kWriterA, 3000, std::string(100, 'a'));
   const auto initial_counts = Probe::get_counts();
