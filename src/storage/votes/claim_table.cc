@@ -11,8 +11,16 @@ namespace {
 // A claim expires when its renewal is overdue by at least this much, and when its writer has sent
 // no update for this long.
 constexpr std::uint64_t kExpiryTicks = 5;
+// Preparing and sending the records of a large transaction can delay its writer's updates this
+// long.
+constexpr std::uint64_t kLargeCommitTicks = 50;
 // A notice with this version revokes the earlier ones.
 constexpr PageVersion kUnreachableVersion = std::numeric_limits<PageVersion>::max();
+
+// Only the claims of a large transaction are renewed this rarely.
+bool is_large(const Claim& claim) {
+  return claim.renewal_ticks >= kExpiryTicks;
+}
 
 }  // namespace
 
@@ -69,6 +77,10 @@ void ClaimTable::handle(NodeId sender, const ClaimUpdate& update) {
   for (const Claim& claim : update.claims) {
     // A renewal also repeats the notice, in case it was lost.
     const std::optional<Claimant> previous = remove_claim(claim.page, update.slot);
+    if (is_large(claim) && previous && previous->claim.kind == RecordKind::kRead &&
+        claim.kind == RecordKind::kWrite) {
+      commit_end_ticks_[update.slot] = context_.get_tick_count() + kLargeCommitTicks;
+    }
     Claimants& claimants = pages_[claim.page];
     const auto* const younger = std::ranges::find_if(
         claimants, [&](const Claimant& other) { return other.claim.priority > claim.priority; });
@@ -91,8 +103,10 @@ void ClaimTable::tick() {
   announcer_.tick();
   for (auto& [page, claimants] : pages_) {
     const auto expired = std::ranges::remove_if(claimants, [&](const Claimant& claimant) {
-      return std::min(claimant.expiry_tick, update_ticks_[claimant.slot] + kExpiryTicks) <
-             context_.get_tick_count();
+      const std::uint64_t silence_end_tick =
+          std::max(update_ticks_[claimant.slot] + kExpiryTicks,
+                   is_large(claimant.claim) ? commit_end_ticks_[claimant.slot] : 0);
+      return std::min(claimant.expiry_tick, silence_end_tick) < context_.get_tick_count();
     });
     if (expired.empty()) continue;
     PROBE("claims.expired");

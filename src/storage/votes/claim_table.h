@@ -62,6 +62,8 @@ class ClaimTable {
   absl::btree_map<PageId, Claimants> pages_;
   // The tick of the last update from each slot.
   absl::btree_map<Slot, std::uint64_t> update_ticks_;
+  // When each writer last upgraded a claim of a large transaction, plus the time for its commit.
+  absl::btree_map<Slot, std::uint64_t> commit_end_ticks_;
   std::vector<PageId> changed_pages_;
   DeferredCall send_notices_;
 };
