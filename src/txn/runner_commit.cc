@@ -19,6 +19,8 @@ constexpr Duration kSchemaChangeTimeout = 15'000ms;
 constexpr Duration kInterruptDelay = 100ms;
 // A longer wait needs the writer's lock, to notice a shutdown.
 constexpr Duration kUnlockedWaitTimeout = 100ms;
+// A large packet is sent in steps, so the release of its claims could overtake such an attempt.
+constexpr std::size_t kLargeRedoBytes = std::size_t{4} << 20U;
 
 Failure make_unknown_outcome_error(std::string_view cause) {
   return make_error(ErrorCode::kOutcomeUnknown, "the outcome of the commit is unknown: {}", cause);
@@ -140,7 +142,8 @@ std::optional<Runner::Outcome> Runner::try_submit(PreparedAttempt& prepared,
   if (prepared.lane) assign_order_key(services_, *prepared.lane, write_set);
   writer_.get_pipeline().try_submit(prepared.attempt);
   prepared.pins.release_pages();
-  if (ticket && !retry_state.reserved_pages.empty() &&
+  if (ticket &&
+      (!retry_state.reserved_pages.empty() || write_set.get_redo_bytes() > kLargeRedoBytes) &&
       services_.scheduler.share_turn(*ticket, prepared.attempt)) {
     retry_state.ticket = std::move(ticket);
   }

@@ -152,33 +152,71 @@ TEST_F(InterferenceScenario, ClaimsOfALargeTransactionArePacedAndEndWithItsWrite
   EXPECT_EQ(rival.outcome, Outcome::kCommitted);
 }
 
-TEST_F(InterferenceScenario, ClaimsOfALargeTransactionOutlastStretchedTicks) {
-  constexpr int kRowCount = 20'000;
-  const std::string value(1500, 'a');
-  load_rows(kWriterA, kRowCount, value);
-  int execution_count = 0;
-  const TransactionRecord& update =
-      start(kWriterA, plan_one_shot([&](Transaction& transaction) -> Result<void> {
-              ++execution_count;
-              TRY(write_rows(transaction, kRowCount, std::string(1499, 'a') + 'b'));
-              sleep_fiber(4s);
-              return {};
-            }));
-  run_for(1s);
-  commit_key(kWriterB, get_tree(0), make_key(0), value);
-  wait_until([&] { return execution_count == 2; });
+// A large update has lost once, and a rival on another writer waits for its second execution.
+class LargeRetryScenario : public InterferenceScenario {
+ protected:
+  void SetUp() override {
+    InterferenceScenario::SetUp();
+    constexpr int kRowCount = 20'000;
+    const std::string value(1500, 'a');
+    load_rows(kWriterA, kRowCount, value);
+    update_ = &start(kWriterA, plan_one_shot([this](Transaction& transaction) -> Result<void> {
+                       ++execution_count_;
+                       TRY(write_rows(transaction, kRowCount, std::string(1500, 'b')));
+                       sleep_fiber(4s);
+                       return {};
+                     }));
+    run_for(1s);
+    commit_key(kWriterB, get_tree(0), make_key(0), value);
+    wait_until([&] { return execution_count_ == 2; });
+    start(kWriterB, plan_one_shot([](Transaction& transaction) {
+            return transaction.put(get_tree(0), make_key(1), "d");
+          }));
+  }
 
-  start(kWriterB, plan_one_shot([](Transaction& transaction) {
-          return transaction.put(get_tree(0), make_key(1), "d");
-        }));
+  void expect_commit_of_second_execution() {
+    wait_until([&] { return update_->has_ended() || execution_count_ > 2; });
+    EXPECT_EQ(execution_count_, 2);
+    EXPECT_EQ(update_->outcome, Outcome::kCommitted);
+  }
+
+  int execution_count_ = 0;
+  const TransactionRecord* update_ = nullptr;
+};
+
+TEST_F(LargeRetryScenario, ClaimsOutlastStretchedTicks) {
   for (int count = 0; count < 50; ++count) {
     set_paused(kWriterA, true);
     run_for(30ms);
     set_paused(kWriterA, false);
     run_for(1ms);
   }
-  wait_until([&] { return update.has_ended() || execution_count > 2; });
-  EXPECT_EQ(execution_count, 2);
+  expect_commit_of_second_execution();
+}
+
+TEST_F(LargeRetryScenario, ReleaseOfClaimsDoesNotOvertakeTheRecords) {
+  const RuleId rule = delay<VoteRequest>({kWriterA}, select_storage({0, 1, 2, 3, 4, 5}), 50ms);
+  expect_commit_of_second_execution();
+  remove_rule(rule);
+}
+
+TEST_F(LargeRetryScenario, ClaimsOutlastTheTransferOfTheRecords) {
+  const Nodes replicas = select_storage({0, 1, 2, 3, 4, 5});
+  bool is_sending_records = false;
+  const auto rules =
+      std::to_array({add_rule<VoteRequest>({kWriterA}, replicas,
+                                           [&](const Envelope& envelope) {
+                                             is_sending_records |=
+                                                 envelope.encoded.size() > 1'000'000;
+                                             return true;
+                                           }),
+                     delay<VoteRequest>({kWriterA}, replicas, 300ms),
+                     add_rule<ClaimUpdate>({kWriterA}, replicas,
+                                           [&](const Envelope&) { return !is_sending_records; })});
+  expect_commit_of_second_execution();
+  for (const RuleId rule : rules) {
+    remove_rule(rule);
+  }
 }
 
 TEST_F(InterferenceScenario, QueueIsNotSplitAndKeepsFewEmptyLeaves) {
