@@ -1,4 +1,4 @@
-"""A lone COPY of 40 MB into a busy table blocks short writes for many seconds, again and again.
+"""A lone COPY of 40 MB into a busy table blocks short writes during its whole re-execution.
 
 The table has a random uuid key. --control sends the short inserts to another table.
 

@@ -2,7 +2,7 @@
 
 A consumer creates a slot and exports its snapshot. An unrelated session of that writer then asks
 for its transaction id, and commits. The initial copy imports the snapshot, calls txid_current(),
-reads a table, and commits. The commit gets 40001. PostgreSQL 15 commits.
+reads a table, and commits. The commit got 40001. PostgreSQL 15 commits.
 
 With --control, the unrelated session does not ask for its id.
 """

@@ -1,9 +1,9 @@
-"""docs/architecture.md, "A transaction": the leaves that a large DELETE has emptied are never
+"""docs/architecture.md, "A transaction": the leaves that a large DELETE has emptied were never
 merged.
 
 Trigger: a DELETE empties 70,000 leaves, and its writer stops before it has merged them. Scans are
-meant to request those merges again, but they do not if they pass more than 65,536 empty leaves. A
-table of 10 rows then keeps its 578 MB, and min(id) reads all of it each time.
+meant to request those merges again, but they did not if they passed more than 65,536 empty leaves. A
+table of 10 rows then kept its 578 MB, and min(id) read all of it each time.
 
 In the control, the writer keeps running.
 Depends on timing.
