@@ -2,8 +2,8 @@
 merged.
 
 Trigger: a DELETE empties 70,000 leaves, and its writer stops before it has merged them. Scans are
-meant to request those merges again, but they did not if they passed more than 65,536 empty leaves. A
-table of 10 rows then kept its 578 MB, and min(id) read all of it each time.
+meant to request those merges again, but they did not if they passed more than 65,536 empty leaves.
+A table of 10 rows then kept its 578 MB, and min(id) read all of it each time.
 
 In the control, the writer keeps running.
 Depends on timing.
