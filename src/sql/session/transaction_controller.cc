@@ -62,6 +62,14 @@ Result<void> ignore_cancellation(Result<void> result) {
   return result;
 }
 
+// The turns end last, so that the next holder of a row finds the named locks released too.
+void release_locks_and_turns(SessionContext& context) {
+  RowWaiter* const waiter = std::exchange(context.row_waiter, nullptr);
+  if (waiter != nullptr && context.find_locks() != nullptr) waiter->announce_release(0);
+  context.release_transaction_locks();
+  if (waiter != nullptr) waiter->end_transaction();
+}
+
 constexpr std::size_t kMaxSeenCatalogCount = 64;
 
 void record_seen_catalog(SessionContext& context) {
@@ -96,6 +104,14 @@ std::int64_t read_relayed_clock(const SessionContext& context) {
 
 TransactionController::~TransactionController() {
   discard_transaction();
+  RowWaiter* const waiter = std::exchange(context_.row_waiter, nullptr);
+  if (waiter == nullptr) return;
+  if (SessionLocks* locks = context_.find_locks(); locks != nullptr && locks->has_locks()) {
+    waiter->announce_release(0);
+    locks->set_release_callback(waiter->detach_turns());
+  } else {
+    waiter->end_transaction();
+  }
 }
 
 void TransactionController::update_statement_timestamp() {
@@ -543,7 +559,11 @@ Result<void> TransactionController::run_one_shot(absl::FunctionRef<Result<void>(
     options.is_strong = true;
     result = run_body();
   }
-  if (options.waits_for_rows) context_.row_waiter->end_transaction();
+  // Otherwise the turns end after the named locks, in end_transaction or fail.
+  if (options.waits_for_rows && (context_.find_locks() == nullptr ||
+                                 (!result && state_.execution.needs_statement_snapshots))) {
+    context_.row_waiter->end_transaction();
+  }
   return finish_commit(std::move(result));
 }
 
@@ -706,7 +726,7 @@ Result<void> TransactionController::fail(bool has_lost) {
   }
   // Without a savepoint to return to, nothing needs the snapshot any more.
   discard_transaction();
-  context_.release_transaction_locks();
+  release_locks_and_turns(context_);
   context_.freezer.end_transaction();
   return result;
 }
@@ -917,7 +937,6 @@ void TransactionController::discard_transaction() {
   if (is_interactive() && state_.has_lost) context_.runner->record_loss(*interactive_transaction_);
   interactive_transaction_.reset();
   context_.runner->release_turn();
-  if (RowWaiter* waiter = std::exchange(context_.row_waiter, nullptr)) waiter->end_transaction();
   release_leases(TransactionOutcome::kAborted);
 }
 
@@ -926,7 +945,7 @@ void TransactionController::end_transaction(bool is_committed) {
   if (SessionLocks* locks = context_.find_locks(); locks != nullptr && state_.may_be_retry) {
     locks->get_retry_lock().record_outcome(state_.has_lost);
   }
-  context_.release_transaction_locks();
+  release_locks_and_turns(context_);
   context_.freezer.end_transaction();
   portals_.end_transaction(is_committed);
   if (state_.has_statement) context_.shared.metrics.count_transaction(is_committed);
