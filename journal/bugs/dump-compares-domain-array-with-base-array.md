@@ -3,6 +3,7 @@
 ## Found by
 
 A run of each SQL test script, followed by a dump from and to PostgreSQL.
+An independent model tester found it too, with `dump_casts_domain_array_literal_to_base_type.py`.
 
 ## Symptom
 

@@ -309,6 +309,14 @@ Result<void> read_as_domain(StatementState& state, Expression& value, Type domai
                   ? coerce_expression(state, std::move(value), domain)
                   : coerce_to_base_type(state, std::move(value), domain, CastContext::kImplicit));
   value.type = {domain.id};
+  // A stored expression casts the literal to that type, so its text must have the typmod applied.
+  const auto* constant = value.get_if<plan::Constant>();
+  if (constant != nullptr && state.trace != nullptr && state.get_view() == nullptr &&
+      domain.id != TypeId::kInterval && state.trace->literals.contains(value.position)) {
+    const StoredSqlScope scope(state.context);
+    state.trace->literals[value.position].absolute_text =
+        format_value(domain.id, constant->value, state.context.evaluation);
+  }
   return {};
 }
 

@@ -510,16 +510,29 @@ class ScriptBuilder {
     }
   }
 
+  // Returns the id of the foreign key from which constraint inherits through all levels, or 0 for
+  // a CHECK.
+  [[nodiscard]] ObjectId get_root_key_id(const ConstraintEntry& constraint) const {
+    const ForeignKey* key = constraint.foreign_key;
+    while (key != nullptr && constraints_.contains(key->inherited_id)) {
+      key = constraints_.at(key->inherited_id).foreign_key;
+    }
+    return key == nullptr ? 0 : key->id;
+  }
+
   // A CHECK that depends on the time can fail its validation, and is then still enforced.
-  // A partitioned table comes after its partitions, whose constraints it adopts.
+  // A partitioned table comes after its partitions, whose constraints it adopts. Foreign keys act
+  // in their creation order, so they keep it.
   void add_unvalidated_constraints() {
-    std::multimap<std::size_t, const ConstraintEntry*> constraints_by_pass;
+    std::multimap<std::pair<ObjectId, std::size_t>, const ConstraintEntry*> constraints_by_pass;
     for (const auto& [id, constraint] : constraints_) {
       if (constraint.check == nullptr && constraint.foreign_key == nullptr) continue;
       const TableSchema& table = *constraint.table;
       const std::size_t depth = list_partition_ancestors(catalog_, table).size();
-      constraints_by_pass.emplace(table.partitioning ? kMaxPartitionDepth + 1 - depth : 0,
-                                  &constraint);
+      constraints_by_pass.emplace(
+          std::pair(get_root_key_id(constraint),
+                    table.partitioning ? kMaxPartitionDepth + 1 - depth : 0),
+          &constraint);
     }
     for (const auto& [pass, entry] : constraints_by_pass) {
       const ConstraintEntry& constraint = *entry;

@@ -31,3 +31,8 @@ INSERT INTO parcels VALUES (1, 2);
 CREATE FUNCTION get_type_name(weight) RETURNS text LANGUAGE sql AS $$ SELECT 'weight' $$;
 CREATE FUNCTION get_type_name(int) RETURNS text LANGUAGE sql AS $$ SELECT 'int' $$;
 SELECT get_type_name(id), get_type_name(weight), get_type_name(weight::int) FROM (TABLE parcels) AS p;
+
+-- A stored scalar keeps the precision of the domain too.
+CREATE DOMAIN arrival AS timestamp(0);
+CREATE TABLE visits (arrivals arrival[], match_index int GENERATED ALWAYS AS (array_position(arrivals, '2020-01-01 10:00:00.75')) STORED);
+INSERT INTO visits VALUES ('{2020-01-01 10:00:01}') RETURNING match_index;
