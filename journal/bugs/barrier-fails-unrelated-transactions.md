@@ -1,8 +1,8 @@
-# A new slot failed unrelated transactions
+# A new slot, `setval` or `remote_apply` failed unrelated transactions
 
 ## Found by
 
-An independent model tester, script `slot_creation_fails_unrelated_transactions.py`.
+An independent model tester, with the three scripts below.
 
 ## Symptom
 
@@ -10,16 +10,18 @@ A `READ COMMITTED` transaction that had written got `40001` for a row that had c
 
 ## Cause
 
-The barrier of G4 raised the schema version, across which such a transaction cannot move its snapshot.
+Each raised the schema version, across which such a transaction could not move its snapshot.
 
 ## Fix
 
-It marks `kUnversionedBarrierTree`.
+The barrier of a slot marks `kUnversionedBarrierTree`. `setval` needs the new version, which makes sessions confirm their ranges. So a snapshot
+moves across versions that mark only `kDefinitionNeutralTrees`, and keeps its old version and catalog.
 
 ## Cost
 
-None.
+Each such move takes the writer's lock.
 
 ## Test
 
-`tests/regressions/slot_creation_fails_unrelated_transactions.py`
+`tests/regressions/slot_creation_fails_unrelated_transactions.py`,
+`setval_fails_unrelated_transactions.py` and `remote_apply_fails_unrelated_transactions.py`

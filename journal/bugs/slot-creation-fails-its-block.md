@@ -14,8 +14,9 @@ The start of the recording is a schema change of every table, and followed the b
 
 ## Fix
 
-A block that has used no table gets a new snapshot after that statement, as after an advisory lock. One that has must
-keep its snapshot, and still fails above `READ COMMITTED`.
+A block whose first query creates the slot gets a new snapshot after that statement, as after an advisory lock. Any other must
+[keep its snapshot](slot-creation-moves-snapshot.md), and still fails above `READ COMMITTED`. Giving the old snapshot the new schema version was
+considered, and not built: `CatalogCache` could then store a catalog without the recording under that version.
 
 ## Cost
 

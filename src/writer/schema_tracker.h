@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <array>
 #include <span>
 
 #include "page/page_id.h"
@@ -12,6 +13,10 @@ namespace quorate {
 // Always empty. A commit that marks a change of only this tree waits for every writer (C2), but
 // keeps the schema version, so that open transactions can still move to later snapshots.
 inline constexpr TreeId kUnversionedBarrierTree{(std::uint64_t{1} << 32U) + 1023};
+
+// kSequenceTree and kBarrierTree. A commit that marks only these raises the schema version, but
+// changes no definition and fences no table.
+inline constexpr std::array kDefinitionNeutralTrees = {TreeId{2}, TreeId{3}};
 
 // No page id has this bit.
 inline constexpr std::uint64_t kFenceFlag = std::uint64_t{1} << 62U;
@@ -28,6 +33,11 @@ constexpr TreeId get_fence_id(TreeId tree) {
 class SchemaTracker {
  public:
   [[nodiscard]] std::uint64_t get_version() const { return version_; }
+
+  // Ignores the commits that mark only kDefinitionNeutralTrees.
+  [[nodiscard]] bool has_any_definition_changed_since(std::uint64_t version) const {
+    return version < definition_version_;
+  }
 
   // Also counts fences.
   [[nodiscard]] bool has_changed_since(TreeId tree, std::uint64_t version) const {
@@ -50,12 +60,13 @@ class SchemaTracker {
     ++version_;
     for (const TreeId tree : trees) {
       last_changes_[tree] = version_;
+      if (std::ranges::count(kDefinitionNeutralTrees, tree) == 0) definition_version_ = version_;
     }
   }
 
   // Treats every tree as changed.
   void record_unknown_changes() {
-    forgotten_version_ = ++version_;
+    definition_version_ = forgotten_version_ = ++version_;
     last_changes_.clear();
   }
 
@@ -71,6 +82,7 @@ class SchemaTracker {
 
   std::uint64_t version_ = 0;
   std::uint64_t forgotten_version_ = 0;
+  std::uint64_t definition_version_ = 0;
   absl::flat_hash_map<TreeId, std::uint64_t> last_changes_;
 };
 

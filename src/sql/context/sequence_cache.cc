@@ -12,6 +12,7 @@
 #include "sql/context/temporary_objects.h"
 #include "txn/conflict_error.h"
 #include "txn/waiting/row_waiter.h"
+#include "writer/schema_tracker.h"
 
 namespace quorate {
 namespace {
@@ -339,6 +340,7 @@ Result<std::string> SequenceCache::store_position(const SequenceSchema& sequence
     }
     TRY(replaced_counters_.erase_rival_marker(transaction, parameters, {}));
     // The new schema version makes every session confirm its ranges.
+    static_assert(std::ranges::count(kDefinitionNeutralTrees, kSequenceTree) == 1);
     transaction.mark_schema_change(kSequenceTree);
     new_counter = {position.last_value, position.is_called, ++counter.generation};
     // A rollback restores the committed direction, which can be the opposite one.

@@ -24,12 +24,15 @@
 #include "sql/table/row_validator.h"
 #include "txn/conflict_error.h"
 #include "txn/internal_trees.h"
+#include "writer/schema_tracker.h"
 
 namespace quorate {
 namespace {
 
 // Ends the steps of a proposal that was vetoed or has ended.
 constexpr ErrorCode kProposalLost = ErrorCode::kTransactionRollback;
+// Marking this changes the catalog's list of proposals, and aborts nothing.
+constexpr TreeId kProposalListId = get_fence_id(kBarrierTree);
 // How long a write waits for the commit of a transaction that only has to follow it in the feed.
 constexpr Duration kOrderingTimeout = std::chrono::seconds(1);
 
@@ -647,7 +650,7 @@ Result<void> publish_freeze(Transaction& transaction, const Catalog& catalog, co
     proposal.objects.emplace_back(make_frozen_option(*table, timeout));
   }
   // Every change of the list needs a new schema version, even if no table remains.
-  transaction.mark_schema_change(kBarrierTree);
+  transaction.mark_schema_change(kProposalListId);
   return append_proposal(transaction, std::move(proposal));
 }
 
@@ -661,7 +664,7 @@ void withdraw_freezes(TransactionManager& manager, std::span<const std::string> 
         remaining_proposals.push_back(std::move(proposal));
       }
     }
-    transaction.mark_schema_change(kBarrierTree);
+    transaction.mark_schema_change(kProposalListId);
     return write_proposals(transaction, remaining_proposals);
   });
 }

@@ -139,7 +139,13 @@ struct ChangeQuery {
         context, std::move(plugin),
         [&](const FeedRecord& record, Lsn lsn, std::string_view data) -> Result<void> {
           ++row_count;
-          TRY(check_value_size(data.size()));
+          if (Result<void> result = check_value_size(data.size()); !result) {
+            result.error()->hint = fmt::format(
+                "Read the transaction that ends at LSN {:X}/{:X} with START_REPLICATION, which has "
+                "no such limit.",
+                record.end_lsn >> 32U, static_cast<std::uint32_t>(record.end_lsn));
+            return result;
+          }
           return append_row(
               {make_value(lsn), make_value(get_feed_transaction_id(record)), make_value(data)});
         });

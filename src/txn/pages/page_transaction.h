@@ -206,6 +206,11 @@ class PageTransaction final : public Transaction, private PageSource {
     view_.fix_snapshot();
   }
 
+  // Requires that no definition has changed between the two snapshots.
+  void inherit_schema_version(const PageTransaction& original) {
+    start_.schema_version = original.start_.schema_version;
+  }
+
   // Continues the current statement of original, whose reads the caller validates.
   void inherit_statements(const PageTransaction& original) {
     statement_count_ = original.statement_count_;

@@ -114,8 +114,11 @@ Result<void> RowTransaction::begin_statement(StatementKind kind) {
 }
 
 std::unique_ptr<Transaction> RowTransaction::copy_snapshot() {
-  return std::make_unique<PageTransaction>(services_, fiber_, TransactionOptions(),
-                                           Visibility::kCommitted, pages_->get_view().get_start());
+  auto copy =
+      std::make_unique<PageTransaction>(services_, fiber_, TransactionOptions(),
+                                        Visibility::kCommitted, pages_->get_view().get_start());
+  copy->inherit_schema_version(*pages_);
+  return copy;
 }
 
 Result<void> RowTransaction::confirm_statement() {

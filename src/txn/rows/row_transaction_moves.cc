@@ -4,10 +4,13 @@
 #include "btree/range_comparison.h"
 #include "btree/search.h"
 #include "txn/conflict_error.h"
+#include "txn/internal_trees.h"
 #include "txn/rows/row_placer.h"
 
 namespace quorate {
 namespace {
+
+static_assert(std::ranges::count(kDefinitionNeutralTrees, kBarrierTree) == 1);
 
 // A move of the snapshot compares every read. Beyond this many, it happens at most once in this
 // time for each of them, so that a long transaction does not take quadratic time.
@@ -172,9 +175,13 @@ Result<RowTransaction::MoveOutcome> RowTransaction::try_move_to_newest_snapshot(
 Result<RowTransaction::MoveOutcome> RowTransaction::try_move_to(
     std::shared_ptr<PageTransaction> newer) {
   using enum MoveOutcome;
-  if (is_stale_ || pages_->has_writer_recovered() ||
-      newer->get_schema_version() != get_schema_version()) {
-    return kRefused;
+  if (is_stale_ || pages_->has_writer_recovered()) return kRefused;
+  if (newer->get_schema_version() != get_schema_version()) {
+    const MonitorScope lock = services_.writer.acquire_lock();
+    const SchemaTracker& schema = services_.writer.get_pipeline().get_schema();
+    if (schema.has_any_definition_changed_since(get_schema_version())) return kRefused;
+    // The session keeps its catalog.
+    newer->inherit_schema_version(*pages_);
   }
   reads_.end_read();
   mark_validated_reads();

@@ -1,4 +1,4 @@
-"""WAIT1, WAIT12: setval on an unrelated sequence gives 40001 to open transactions that wait for a
+"""WAIT1, WAIT12: setval on an unrelated sequence gave 40001 to open transactions that wait for a
 row.
 
 All sessions have quorate.on_conflict = wait. A transaction updates one row. Another session calls
