@@ -24,6 +24,9 @@ Requiring equal lists was rejected without code, because a removed node that has
 
 Without the declaration, the discarded disk looks like the only node that has heard of the removal. The manual gives the remedy.
 
+Two further options were rejected without code. If a node sent its stored exclusions only once its logs had restarted, a cold start would lose the check that keeps
+removed disks from reviving an old membership. If a node with a quorum ignored the removal of a current replica, every node that starts beside that disk would still learn it.
+
 ## Test
 
 `tests/regressions/discarded_disk_excludes_nodes_after_declaration.py` and `GenerationRegistryTest`.
