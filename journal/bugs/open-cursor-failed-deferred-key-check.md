@@ -16,7 +16,8 @@ An unfinished query keeps the snapshot, so the check could not be repeated after
 ## Fix
 
 The commit closes the portals before the check.
-Buffering them for `SET CONSTRAINTS` failed later fetches (`set_constraints_fails_next_fetch.py`), so that command can still get the `40001`.
+Buffering them for `SET CONSTRAINTS` failed later fetches (`set_constraints_fails_next_fetch.py`), so that command buffers only those without a routine or a volatile function.
+An independent model tester's `open_cursor_fails_set_constraints.py` shows that case. Beside another cursor, it can still get the `40001`.
 
 ## Cost
 

@@ -20,8 +20,8 @@ single transaction, as in a block or for a small table, still rolls back to the 
 ## Cost
 
 Two equal statements without a name that overlap build one index, whereas PostgreSQL builds two.
-If the first is cancelled, it drops that index, and the second gets `40001`: `cancelled_index_build_fails_its_repetition.py` is an expected failure.
+If the first is cancelled, it drops that index. The second got `40001` (`cancelled_index_build_fails_its_repetition.py`), and now starts over, also after a `DROP INDEX`.
 
 ## Test
 
-The script, in `tests/regressions`.
+Both scripts, in `tests/regressions`.

@@ -14,8 +14,8 @@ Such a `DECLARE` counts as a write, so the cursor read in the session's transact
 
 ## Fix
 
-Before the first write, the cursor scans a copy of the snapshot, as one with a stable routine does. A cursor that itself
-calls a writing built-in function, such as `nextval`, is still validated.
+Before the first write, the cursor scans a copy of the snapshot, as one with a stable routine does. So does a cursor or portal that
+calls `nextval`, which runs in the session's transaction. One that calls `setval` is still validated.
 
 ## Cost
 
@@ -23,5 +23,4 @@ The `DECLARE` begins two statements.
 
 ## Test
 
-The script is in `tests/regressions`.
-`tests/known_issues/sequence_cursor_fails_after_concurrent_update.py` shows the remaining case.
+That script and `sequence_cursor_fails_after_concurrent_update.py`, in `tests/regressions`.

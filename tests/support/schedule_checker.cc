@@ -164,8 +164,9 @@ std::vector<ScheduleStep> Schedule::draw_transaction(std::mt19937& random, bool 
       sql += draw_statement(random, kSchemaChanges);
       changes_schema_ = true;
     }
-    steps.push_back({.sql = std::move(sql), .follows_write = has_write, .is_undone = is_undone});
-    has_write |= !is_query;
+    steps.push_back({.sql = sql, .follows_write = has_write, .is_undone = is_undone});
+    // A scan that calls a volatile routine keeps its snapshot as a write does.
+    has_write |= !is_query || sql.find("read_counter()") != std::string::npos;
     if (is_undone && random() % 2 == 0) {
       steps.push_back(
           {.sql = draw_statement(random, kQueries), .follows_write = has_write, .is_undone = true});

@@ -228,8 +228,11 @@ SystemFunction make_function(std::string name, std::initializer_list<TypeId> arg
                             if (behavior == Behavior::kStable || !session.is_reading_portal)
                               return call(session, values);
                             // An effect applies to the current definition of a sequence, not that
-                            // of the DECLARE.
-                            const ContextScope scope(context, *context.transaction,
+                            // of the DECLARE, and belongs to the session's own transaction.
+                            const ContextScope scope(context,
+                                                     behavior == Behavior::kWriting
+                                                         ? *session.portal_outer_transaction
+                                                         : *context.transaction,
                                                      *session.get_catalog());
                             return call(session, values);
                           }};

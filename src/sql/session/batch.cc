@@ -264,8 +264,7 @@ Result<void> Batch::commit_implicit_transaction() {
   if (!ends_transaction_ || session_.transactions.get_status() != TransactionStatus::kIdle) {
     return {};
   }
-  TRY(session_.executor.hold_cursors());
-  return session_.transactions.commit();
+  return session_.executor.commit_implicit_transaction();
 }
 
 Result<void> locate_failure(Result<void> result, std::string_view sql) {

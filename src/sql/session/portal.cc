@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sql/plan_cache/plan_properties.h"
+
 namespace quorate {
 
 Result<std::shared_ptr<Portal>> PortalSet::create_portal(
@@ -85,6 +87,16 @@ Result<void> PortalSet::buffer_running_portals() {
     TRY(buffer_portal(*portal));
   }
   return buffer_portal(unnamed_);
+}
+
+Result<void> PortalSet::buffer_portals_without_side_effects() {
+  for (const auto& [name, portal] : named_) {
+    if (portal->snapshot || !portal->statement->get_parsed().has_plan()) continue;
+    const std::shared_ptr<const Plan> plan = portal->statement->get_latest_plan();
+    if (!plan->calls_stable_routine && !calls_volatile_system_function(*plan))
+      TRY(portal->rows.buffer_remaining_rows());
+  }
+  return {};
 }
 
 bool PortalSet::has_unfinished_query() const {

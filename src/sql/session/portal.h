@@ -95,6 +95,8 @@ class PortalSet {
   // Detaches every portal without a PortalSnapshot from the transaction, so that none sees its
   // later changes.
   Result<void> buffer_running_portals();
+  // Likewise, but omits the portals whose later fetches could then fail.
+  Result<void> buffer_portals_without_side_effects();
 
   // Returns whether a later fetch can read from the transaction.
   [[nodiscard]] bool has_unfinished_query() const;

@@ -117,12 +117,14 @@ Result<void> StatementExecutor::plan_portal(Portal& portal) {
 }
 
 Result<bool> StatementExecutor::try_defer_portal(Portal& portal, bool may_change_columns) {
-  // A cursor that calls a volatile routine counts as a write, after which the transaction validates
-  // its reads. Its scans are not among those if they have the snapshot of an earlier statement.
+  // A cursor that calls a volatile routine or nextval counts as a write, after which the
+  // transaction validates its reads. Its scans are not among those if they have the snapshot of an
+  // earlier statement.
   PortalSnapshot early_snapshot;
   if (const Plan& latest = *portal.statement->get_latest_plan();
-      latest.calls_volatile_routine && !latest.is_writing && latest.uses_snapshot() &&
-      !portal.statement->get_parsed().is_query()) {
+      classify_plan(latest) == StatementKind::kWrite && !latest.is_modifying &&
+      latest.uses_snapshot() && !latest.calls_setval &&
+      !(latest.calls_volatile_routine && portal.statement->get_parsed().is_query())) {
     TRY(transactions_.acquire_snapshot());
     if (transactions_.renews_snapshot()) {
       TRY(transactions_.begin_statement(StatementKind::kRead));
@@ -153,7 +155,7 @@ Result<bool> StatementExecutor::try_defer_portal(Portal& portal, bool may_change
   if (transactions_.renews_snapshot() ||
       (!execution.has_read_tables && !execution.has_writing_statement)) {
     snapshot.transaction = context_.transaction->copy_snapshot();
-  } else if (early_snapshot.catalog == context_.get_catalog() && !plan.is_writing) {
+  } else if (early_snapshot.catalog == context_.get_catalog()) {
     snapshot.transaction = std::move(early_snapshot.transaction);
   } else if (!tables.empty() || plan.calls_stable_routine) {
     const std::optional<std::size_t> write_count = context_.transaction->get_write_count();
@@ -213,6 +215,26 @@ Result<void> StatementExecutor::hold_cursors() {
     }
   }
   return {};
+}
+
+// An unnamed CREATE INDEX continues the build of an equal index. If another statement is still
+// building that and fails, it drops the index, so this one starts over.
+Result<void> StatementExecutor::commit_implicit_transaction() {
+  TRY(hold_cursors());
+  while (true) {
+    const std::shared_ptr<PreparedStatement> statement = std::exchange(index_statement_, nullptr);
+    const bool resumes_index =
+        statement &&
+        std::ranges::count(context_.transaction_state.execution.post_commit_tasks,
+                           PostCommitTask::Kind::kResumeIndex, &PostCommitTask::kind) > 0;
+    Result<void> result = transactions_.commit();
+    if (result || !resumes_index || result.error()->code != ErrorCode::kSerializationFailure)
+      return result;
+    TRY(transactions_.run_one_shot([&] {
+      Portal portal{.statement = statement};
+      return start_portal(portal, /*is_standalone=*/true);
+    }));
+  }
 }
 
 Result<void> StatementExecutor::read_at_snapshot(Portal& portal, const PortalSnapshot& snapshot,

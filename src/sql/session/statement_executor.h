@@ -53,6 +53,9 @@ class StatementExecutor {
   // transaction back.
   Result<void> hold_cursors();
 
+  // Commits the statements that have run outside a transaction block.
+  Result<void> commit_implicit_transaction();
+
  private:
   Result<CommandTag> start_query(const std::shared_ptr<PreparedStatement>& statement,
                                  std::span<const Value> parameters, Portal& portal);
@@ -106,6 +109,8 @@ class StatementExecutor {
   PreparedStatementSet& statements_;
   PortalSet& portals_;
   // The argument of the current call of start_portal.
+  // The last schema change, if that is a standalone CREATE INDEX without a name.
+  std::shared_ptr<PreparedStatement> index_statement_;
   bool is_standalone_ = false;
   // By name, the statements that a SECURITY DEFINER routine has prepared.
   std::map<std::string, std::weak_ptr<PreparedStatement>> definer_statements_;

@@ -388,7 +388,12 @@ Result<void> TransactionController::record_plan(const Plan& plan) {
     guard_mode = ReadMode::kSnapshot;
   }
   for (const RelationAccess& access : plan.accesses) {
-    if (is_read(access)) TRY(record_relation_read(context_, access.id, guard_mode));
+    if (is_read(access)) {
+      TRY(record_relation_read(context_, access.id, guard_mode));
+    } else if (get_options().is_read_committed && !is_temporary_id(access.id)) {
+      // An INSERT that adds no row also holds the lock of its table in PostgreSQL.
+      context_.used_trees.record_relation(access.id);
+    }
   }
   return {};
 }
@@ -792,7 +797,7 @@ Result<void> TransactionController::prepare_commit() {
   if (state_.execution.has_writing_statement) TRY(validate_described_relations(context_));
   TRY(context_.sequences.get_replaced_counters().prepare_commit());
   TRY(exclude_open_writes(context_));
-  if (has_read_under_table_lock_ && state_.execution.has_used_savepoint)
+  if (get_options().is_read_committed && state_.execution.has_used_savepoint)
     fence_altered_tables(context_, *context_.transaction, /*is_rollback=*/false);
   const ExecutionState& execution = state_.execution;
   const bool is_replay = execution.kind == ExecutionKind::kReplay;

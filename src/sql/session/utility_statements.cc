@@ -165,6 +165,9 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::DdlStatement& s
   for (const ErrorFields& notice : result.notices) {
     context_.add_notice(NoticeSeverity::kNotice, notice);
   }
+  const auto* index_creation = std::get_if<ast::CreateIndex>(&statement.body);
+  const bool is_unnamed_index = index_creation != nullptr && index_creation->index.name.empty();
+  index_statement_ = is_standalone && is_unnamed_index ? portal.statement : nullptr;
   const std::optional<std::uint64_t> row_count = result.row_count;
   const auto* routine = result.catalog->find_object<RoutineSchema>(result.routine_id);
   transactions_.apply_schema_change(std::move(result));
@@ -244,6 +247,11 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::SetConstraints&
   TRY(transactions_.refresh_catalog());
   TRY(context_.transaction_state.constraint_modes.set_modes(context_, statement));
   TRY(fire_deferred_triggers(context_, /*is_commit=*/false));
+  // An unfinished query would keep the check from being repeated after a wait.
+  if (context_.row_waiter != nullptr &&
+      context_.transaction_state.execution.deferred_checks.get_added_count() > 0) {
+    TRY(portals_.buffer_portals_without_side_effects());
+  }
   TRY(transactions_.check_deferred_constraints(/*is_commit=*/false));
   return CommandTag{"SET CONSTRAINTS"};
 }

@@ -1,11 +1,9 @@
-"""SCH3, SCH4: the cancellation of one unnamed CREATE INDEX fails another, and no index remains.
+"""SCH3, SCH4: the cancellation of one unnamed CREATE INDEX failed another, and left no index.
 
 Two sessions run `CREATE INDEX ON parcels (code)`, and the first is cancelled, as a client does that
 repeats a statement after its timeout. In PostgreSQL and in 0.4.0, the second succeeds.
 
 Trigger: both statements are unnamed, so they share one index. The control names them differently.
-
-Depends on timing.
 """
 import argparse
 import concurrent.futures

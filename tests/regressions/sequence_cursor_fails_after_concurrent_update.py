@@ -1,4 +1,4 @@
-"""Under READ COMMITTED, a cursor that calls nextval gets 40001 for a later commit.
+"""Under READ COMMITTED, a cursor that calls nextval got 40001 for a later commit.
 
 The cursor is declared before the first write, and the transaction writes only another table.
 PostgreSQL 15 returns all rows and commits.
