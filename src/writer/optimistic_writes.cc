@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/codec.h"
 #include "page/page_map.h"
+#include "page/redo.h"
 #include "protocol/placement.h"
 #include "writer/commit_marker.h"
 
@@ -21,7 +23,39 @@ bool is_system_root(PageId page) {
   return static_cast<std::uint64_t>(page) >> (kSegmentShift - 1) == 0;
 }
 
+// A lane of the change feed is extended without a high key, which a split never lacks.
+bool is_lane_extension(const PageOperation& operation) {
+  const auto* const truncation = std::get_if<TruncatePage>(&operation);
+  return truncation != nullptr && truncation->entry_count > 0 && truncation->high_key.empty() &&
+         truncation->right_sibling != PageId::kNone;
+}
+
 }  // namespace
+
+bool may_move_entries(std::string_view redo) {
+  // The lowest index of an inserted entry. The feed patches the order key of its record there.
+  std::optional<std::uint16_t> new_index;
+  const auto keeps_entries = [&](const auto& operation) {
+    using Operation = std::decay_t<decltype(operation)>;
+    if constexpr (std::is_same_v<Operation, InsertEntry> ||
+                  std::is_same_v<Operation, InsertStampedEntry>) {
+      new_index = std::min(operation.index, new_index.value_or(operation.index));
+      return true;
+    } else if constexpr (std::is_same_v<Operation, InsertKey>) {
+      new_index.reset();
+      return true;
+    } else if constexpr (std::is_same_v<Operation, PatchValue>) {
+      return operation.index == new_index;
+    } else {
+      return is_lane_extension(operation);
+    }
+  };
+  for (Decoder decoder(redo); !decoder.is_at_end();) {
+    PageOperation operation;
+    if (!decoder.read(operation) || !std::visit(keeps_entries, operation)) return true;
+  }
+  return false;
+}
 
 void OptimisticWrites::enable_recording() {
   buckets_.resize(std::size_t{1} << kBucketBits);
@@ -30,25 +64,29 @@ void OptimisticWrites::enable_recording() {
 void OptimisticWrites::record_attempts(std::string_view attempts, std::uint64_t applied_count) {
   for_each_attempt(attempts, [&](const AttemptRecords& attempt) {
     std::uint64_t write_count = applied_count;
+    std::uint64_t new_page_write_count = applied_count;
     if (attempt.has_row_turns()) {
       // A split, a merge or the change of a key takes the earlier writes along to other pages.
       // The entries of a system root, such as the outcomes of transactions, move only to new pages.
-      const bool has_new_page =
-          std::ranges::find(attempt.records, 0, &Record::base_version) != attempt.records.end();
-      write_count = 0;
+      write_count = new_page_write_count = 0;
       for (const Record& record : attempt.records) {
-        if (has_new_page || !is_system_root(record.page))
-          write_count = std::max(write_count, get_write_count(record.page));
+        const std::uint64_t count = get_write_count(record.page);
+        if (count <= write_count || !may_move_entries(record.redo)) continue;
+        new_page_write_count = std::max(new_page_write_count, count);
+        if (!is_system_root(record.page)) write_count = count;
       }
     }
     // Its spilled leaves become reachable without a record, so any page may have got those writes.
-    if (write_count > last_skip_count_ &&
-        std::ranges::any_of(attempt.records, may_create_commit_marker)) {
-      last_skip_count_ = write_count;
-      if (write_count > last_write_count_) last_write_count_ = write_count;
+    if (new_page_write_count > last_skip_count_ &&
+        std::ranges::any_of(attempt.records, [](const Record& record) {
+          return !is_system_root(record.page) && may_create_commit_marker(record);
+        })) {
+      last_skip_count_ = new_page_write_count;
+      if (last_skip_count_ > last_write_count_) last_write_count_ = last_skip_count_;
     }
     for (const Record& record : attempt.records) {
-      if (write_count > get_write_count(record.page)) record_write(record.page, write_count);
+      const std::uint64_t count = record.base_version == 0 ? new_page_write_count : write_count;
+      if (count > get_write_count(record.page)) record_write(record.page, count);
     }
   });
 }

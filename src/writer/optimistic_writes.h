@@ -7,6 +7,9 @@
 
 namespace quorate {
 
+// Returns false if redo only inserts entries, so that its attempt moves none from that page.
+[[nodiscard]] bool may_move_entries(std::string_view redo);
+
 // Remembers when each page last got an *optimistic write*: one by a transaction that did not have
 // the turns of its rows (Q4). Times are values of ReadState::applied_count. Requires the writer's
 // lock.

@@ -39,10 +39,11 @@ Result<std::optional<PageId>> find_optimistic_change(Writer& writer, const KeyRe
       if (!later_view.get_predecessors().empty()) {
         // Only the log entry shows whether the author of a speculation had the turns.
         if (later_view.is_speculative()) return later_view.request_restart();
-        // An undecided attempt may have moved the entry from any page that it writes.
+        // An undecided attempt may have moved the entry from another page that it writes.
         for (const Predecessor& predecessor : later_view.get_predecessors()) {
           for (const PageAccess& access : predecessor.attempt->pages) {
             if (access.kind == RecordKind::kWrite &&
+                (access.page == leaf || may_move_entries(access.redo)) &&
                 (writer.get_reader().visit_page(access.page, has_undecided_optimistic_write) ||
                  writer.get_optimistic_writes().has_write_since(access.page, applied_count))) {
               return leaf;
