@@ -68,7 +68,6 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 - About 0.4% of waiting transactions with an insert of a generated key got an unexplained `40001` under faults.
 - With caches of 2 to 4 MB, large one-shot transactions took 24 s, and under faults got no answer for 60 s.
 - `DISCARD SEQUENCES` seems to make a one-shot transaction interactive.
-- Moving a row between partitions can get `55000` or `42P10`.
 - With all disks at 0.7 s per write, a restarted writer commits nothing for 30 s. Bulk loads over a shared link of 300 Mbit/s end epochs.
 - With waiting, a bulk insert with deferred keys takes three times as long as in 0.4.0. A fetch or `COPY TO` whose volatile function reads a changed row gets `40001`.
 - Beside a schema change without a change record, the feed can send a write with the new definition before one with the old.

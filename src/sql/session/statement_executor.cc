@@ -208,13 +208,27 @@ Result<void> StatementExecutor::hold_cursors() {
     cursor.snapshot.reset();
     return {};
   };
-  for (Portal* cursor : portals_.list_holdable_portals()) {
-    if (Result<void> result = hold_cursor(*cursor); !result) {
-      TRY(transactions_.roll_back());
-      return result;
+  const auto hold_all_cursors = [&]() -> Result<void> {
+    // As in PostgreSQL, the deferred triggers precede the side effects of a cursor. One without a
+    // snapshot must not see their writes.
+    if (context_.transaction_state.execution.deferred_triggers) {
+      bool has_deferred_cursor = false;
+      for (Portal* cursor : portals_.list_holdable_portals()) {
+        has_deferred_cursor |= cursor->snapshot.has_value();
+        if (!cursor->snapshot) TRY(hold_cursor(*cursor));
+      }
+      if (!has_deferred_cursor) return {};
+      if (Result<void> result = fire_deferred_triggers(context_, /*is_commit=*/true); !result)
+        return transactions_.confirm_failure(std::move(result.error()));
     }
-  }
-  return {};
+    for (Portal* cursor : portals_.list_holdable_portals()) {
+      TRY(hold_cursor(*cursor));
+    }
+    return {};
+  };
+  Result<void> result = hold_all_cursors();
+  if (!result) TRY(transactions_.roll_back());
+  return result;
 }
 
 // An unnamed CREATE INDEX continues the build of an equal index. If another statement is still
