@@ -375,8 +375,10 @@ Result<void> TransactionController::record_plan(const Plan& plan) {
     has_read_under_table_lock_ =
         has_read_under_table_lock_ || !state_.execution.is_shared_by_locked_table.empty() ||
         std::ranges::any_of(altered_ids, [&](ObjectId id) {
-          return !is_temporary_id(id) &&
-                 state_.execution.snapshot_catalog->find_object<TableSchema>(id) != nullptr;
+          const auto* table = state_.execution.snapshot_catalog->find_object<TableSchema>(id);
+          // ROLLBACK TO releases the lock of a change that it undoes.
+          return !is_temporary_id(id) && table != nullptr &&
+                 table != context_.catalog->find_object<TableSchema>(id);
         });
   }
   std::optional<ReadMode> guard_mode;

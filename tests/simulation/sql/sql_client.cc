@@ -17,7 +17,10 @@ Result<void> SqlClient::run_transaction(absl::FunctionRef<Result<void>()> body, 
   is_in_block_ = false;
   if (result) return result;
   if (result.error()->code != ErrorCode::kOutcomeUnknown) transaction_->outcome = kNotCommitted;
-  CHECK(send_statements({"ROLLBACK"}));
+  // Under READ COMMITTED, it validates the reads that have followed a schema change.
+  const Result<Transcript> rollback = send_statements({"ROLLBACK"});
+  CHECK(rollback ||
+        (is_read_committed && rollback.error()->code == ErrorCode::kSerializationFailure));
   return result;
 }
 
