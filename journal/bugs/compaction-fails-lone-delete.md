@@ -29,4 +29,6 @@ One more search of the markers for each such delete.
 ## What the fix costs
 
 An independent model tester found that a large `DELETE` now adds a marker for a key that has one, and can lose on that leaf to short updates
-(`tests/known_issues/large_delete_loses_on_marker_leaf.py`). The third attempt committed. The fix stays, because the old failure needed no rival.
+(`tests/regressions/large_delete_loses_on_marker_leaf.py`). Now `MarkerReplacer` erases the entry instead when the transaction outgrows its buffer,
+at up to 16 searches for each such marker. It keeps a marker that a cursor may show, or whose entry the transaction also writes.
+`replaced_markers_keep_index.py` checks the index afterwards.

@@ -7,7 +7,6 @@
 namespace quorate {
 namespace {
 
-constexpr std::size_t kMinBulkWriteCount = 512;
 constexpr int kSuspendedPassCount = 10;
 
 }  // namespace

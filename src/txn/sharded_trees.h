@@ -29,6 +29,8 @@ using Shard = std::uint8_t;
 inline constexpr Shard kFirstMarkerShard = kSlotCount;
 inline constexpr Shard kShardCount = 2 * kSlotCount;
 inline constexpr std::size_t kMarkerStampBytes = 13;
+// See is_bulk_transaction.
+inline constexpr std::size_t kMinBulkWriteCount = 512;
 static_assert(kFirstMarkerShard == 16, "shard numbers are stored");
 
 std::string make_shard_key(Shard shard, std::string_view key);

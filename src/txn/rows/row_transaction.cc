@@ -363,7 +363,10 @@ std::unique_ptr<Cursor> RowTransaction::scan(TreeId tree, KeyRange range, ScanDi
     return pages_->scan(tree, std::move(range), direction, mode);
   KeyRead read = make_read(tree, KeyRead::Kind::kRange, mode);
   std::unique_ptr<Cursor> cursor = pages_->scan(tree, range, direction, get_page_mode(read));
-  if (reads_buffer()) cursor = writes_.overlay_cursor(std::move(cursor), tree, range, direction);
+  if (reads_buffer()) {
+    cursor = writes_.overlay_cursor(std::move(cursor), tree, range, direction);
+    marker_replacer_.record_scan(tree, writes_);
+  }
   if (!is_logging()) return cursor;
   request_statement_point(read);
   read.range = std::move(range);
@@ -565,7 +568,7 @@ Result<void> RowTransaction::move_to_pages() {
   Savepoint applied;
   const auto apply_until = [&](const Savepoint& end) -> Result<void> {
     while (applied.write_count < end.write_count) {
-      TRY(writes_.get_write(applied.write_count++).apply_to(*pages_));
+      TRY(marker_replacer_.apply_write(writes_, writes_.get_write(applied.write_count++), *pages_));
     }
     while (applied.key_lock_count < end.key_lock_count) {
       const auto& [tree, key] = key_locks_[applied.key_lock_count++];

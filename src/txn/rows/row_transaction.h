@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "txn/locks/shared_row_locks.h"
+#include "txn/rows/marker_replacer.h"
 #include "txn/rows/read_log.h"
 #include "txn/rows/row_buffer.h"
 
@@ -335,6 +336,7 @@ class RowTransaction final : public Transaction {
   ReadLog reads_;
   std::shared_ptr<const SearchFilter> search_filter_;
   RowBuffer writes_;
+  MarkerReplacer marker_replacer_;
   std::vector<TreeId> altered_trees_;
   bool is_buffering_;
   bool has_barrier_ = false;

@@ -1,8 +1,8 @@
-"""TXN18, SCH10: a large DELETE gets 40001 on an index on time, beside updates of an unrelated row.
+"""TXN18, SCH10: a large DELETE got 40001 on an index on time, beside updates of an unrelated row.
 
 Trigger: one of the deleted rows has just been imported again through another writer, so its index
-key has markers. While the DELETE still buffers its writes, it now adds a marker for that key
-instead of erasing the entry. It then outgrows its buffer with a private copy of the leaf of
+key has markers. While the DELETE still buffers its writes, it adds a marker for that key
+instead of erasing the entry. It then outgrew its buffer with a private copy of the leaf of
 markers, which each short update of another writer's recent row changes. Release 0.4.0 commits.
 
 The control does not import the row again.
