@@ -286,8 +286,10 @@ class WaitingScheduleSearchTest : public ClusterTest {
   }
 
   void run_schedule(Schedule& schedule) {
+    // The number of draws depends on timing, which must not change the later schedules.
+    std::mt19937 order(random_());
     while (!schedule.is_finished()) {
-      const std::size_t index = random_() % clients_.size();
+      const std::size_t index = order() % clients_.size();
       Client& client = clients_[index];
       if (!client.is_running && schedule.has_next_step(index)) {
         if (const ScheduleStep& step = schedule.begin_step(index); step.disconnects) {
