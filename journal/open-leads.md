@@ -77,7 +77,8 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 
 ## From reading the code
 
-- `WITH HOLD` is computed before deferred triggers, and `TRUNCATE` succeeds under the session's own open cursor. Each was seen once.
+- A logical restore reports definitions that form a cycle: an index and a view that name each other, or a default that calls its own routine.
+- A dump of PostgreSQL casts a literal to an array of a domain, which a generated column refuses, or to a table's row type, which a `CHECK` refuses.
 - With 9,000 sessions that read old snapshots at once, half got `57P03` on a healthy cluster. That was seen once.
 - A restart of a sequence misses an open insert of a value that its client had fetched before, unless a default, trigger or lock ties the table to it.
 - The bodies of temporary functions count towards no memory limit, nor does the sum of all sessions' prepared statements.

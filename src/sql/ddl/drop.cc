@@ -11,6 +11,7 @@
 #include "sql/ddl/partition_keys.h"
 #include "sql/ddl/publications.h"
 #include "sql/ddl/relation_references.h"
+#include "sql/ddl/row_type_uses.h"
 #include "sql/ddl/sequences.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/table_scan.h"
@@ -303,8 +304,10 @@ class ObjectDropper {
     const auto column = std::ranges::find(table.columns, dependency.part_id, &ColumnSchema::id);
     if (column == table.columns.end()) return {};
     TRY(check_dependent(table.id, describe_part(dependency), description));
-    if (dependency.part == kColumn)
+    if (dependency.part == kColumn) {
+      TRY(add_row_type_dependencies(editor_, table.id));
       return drop_column(editor_, table.id, column - table.columns.begin(), cascades_);
+    }
     if (column->identity != IdentityKind::kNone || column->is_generated()) {
       return make_error(ErrorCode::kDependentObjectsStillExist,
                         "cannot drop {} because column {} of table {} requires it", description,

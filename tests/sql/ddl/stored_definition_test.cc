@@ -58,6 +58,28 @@ TEST_F(StoredDefinitionTest, ReleasedViewIgnoresNewSystemColumns) {
               has_responses("jit|off|-"));
 }
 
+TEST_F(StoredDefinitionTest, CascadedColumnDropRemovesAReleasedViewWithAliases) {
+  session_.run_statements(
+      "CREATE TYPE stage AS ENUM (); CREATE TABLE parcels (stage stage, price int, cost int);"
+      "INSERT INTO parcels VALUES (NULL, 100, 60);"
+      "CREATE FUNCTION list_parcels() RETURNS SETOF parcels LANGUAGE sql AS 'TABLE parcels';"
+      "CREATE VIEW prices AS SELECT amount FROM list_parcels() AS p (stage, amount)");
+  const auto remove_table_dependency = [](Transaction& transaction) -> Result<void> {
+    const Catalog::ObjectMap objects = TRY(read_catalog_objects(transaction));
+    auto view = std::get<ViewSchema>(*objects.rbegin()->second);
+    std::erase_if(view.dependencies, [&](ObjectId id) {
+      return std::holds_alternative<TableSchema>(*objects.at(id));
+    });
+    view.column_id_limits.assign(view.dependencies.size(), 0);
+    return store_unchecked_object(transaction, view);
+  };
+  ASSERT_TRUE(writer_.create_runner()->run_one_shot({}, remove_table_dependency));
+
+  session_.execute_query("DROP TYPE stage CASCADE");
+
+  EXPECT_THAT(session_.execute_query("TABLE prices"), has_responses("ERROR 42P01"));
+}
+
 TEST_F(StoredDefinitionTest, ReleasedViewFollowsARenamedType) {
   session_.run_statements(
       "CREATE TYPE stage AS ENUM (); CREATE VIEW kinds AS SELECT NULL::regtype[] AS types");
