@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-None.
+`tests/known_issues/dump_of_old_view_has_unknown_option.py` is expected to fail.
