@@ -23,4 +23,9 @@ TransactionServices& get_services(Transaction& transaction) {
   return get_page_transaction(transaction).get_freshness().get_services();
 }
 
+bool try_extend_write_buffer(Transaction& transaction, std::size_t byte_count) {
+  auto* const rows = dynamic_cast<RowTransaction*>(&transaction);
+  return rows != nullptr && rows->try_extend_buffer(byte_count);
+}
+
 }  // namespace quorate

@@ -21,4 +21,8 @@ TransactionServices& get_services(Transaction& transaction);
 Result<bool> read_snapshot(Transaction& transaction,
                            absl::FunctionRef<Result<bool>(ReadView&)> read_view);
 
+// Returns whether transaction is interactive, and can buffer byte_count further bytes of writes.
+// They then do not count towards its limit. Call just before its commit.
+bool try_extend_write_buffer(Transaction& transaction, std::size_t byte_count);
+
 }  // namespace quorate

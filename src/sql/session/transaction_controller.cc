@@ -25,6 +25,7 @@
 #include "sql/session/replay.h"
 #include "txn/conflict_error.h"
 #include "txn/internal_trees.h"
+#include "txn/transaction_internals.h"
 #include "txn/waiting/waiting_statement.h"
 
 namespace quorate {
@@ -836,8 +837,13 @@ Result<void> TransactionController::write_notifications() {
   NotificationLog& log = context_.shared.writer.notifications;
   if (!state_.notification_lane) {
     const Duration age(context_.read_clock() - context_.evaluation.transaction_timestamp);
+    std::size_t byte_count = 0;
+    for (const Notification& notification : notifications) {
+      byte_count += notification.channel.size() + notification.payload.size();
+    }
     const bool has_old_leaves =
-        is_interactive() ? !context_.transaction->get_write_count() : age >= kSlowSenderAge;
+        is_interactive() ? !try_extend_write_buffer(context_.get_shared_transaction(), byte_count)
+                         : age >= kSlowSenderAge;
     state_.notification_lane = log.lease_lane(/*is_separate=*/has_old_leaves);
   }
   context_.runner->exclude_from_reservation(

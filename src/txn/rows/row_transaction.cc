@@ -525,7 +525,8 @@ Result<void> RowTransaction::enforce_limits() {
     merge_postponement_ = services_.merges.postpone_merges();
   }
   if (is_buffering_ &&
-      (writes_.get_bytes() > services_.limits.max_buffered_write_bytes || !altered_trees_.empty()))
+      ((writes_.get_bytes() > services_.limits.max_buffered_write_bytes && !has_extended_buffer_) ||
+       !altered_trees_.empty()))
     TRY(stop_buffering());
   return reads_.is_full() ? confirm_and_drop_reads() : Result<void>();
 }

@@ -158,6 +158,13 @@ class RowTransaction final : public Transaction {
   }
   Result<void> check_for_interrupt() override { return pages_->check_for_interrupt(); }
 
+  // See try_extend_write_buffer.
+  bool try_extend_buffer(std::size_t byte_count) {
+    has_extended_buffer_ = is_buffering_ && altered_trees_.empty() &&
+                           byte_count <= services_.limits.max_buffered_write_bytes;
+    return has_extended_buffer_;
+  }
+
   // Gives kValidated to the kSnapshot reads that the commit validates.
   void mark_validated_reads();
 
@@ -339,6 +346,7 @@ class RowTransaction final : public Transaction {
   MarkerReplacer marker_replacer_;
   std::vector<TreeId> altered_trees_;
   bool is_buffering_;
+  bool has_extended_buffer_ = false;
   bool has_barrier_ = false;
   MergeScheduler::Token merge_registration_;
   MergeScheduler::Token merge_postponement_;
