@@ -24,6 +24,8 @@ TransactionServices& get_services(Transaction& transaction) {
 }
 
 bool try_extend_write_buffer(Transaction& transaction, std::size_t byte_count) {
+  if (auto* const wrapper = dynamic_cast<TransactionWrapper*>(&transaction))
+    return try_extend_write_buffer(wrapper->get_target(), byte_count);
   auto* const rows = dynamic_cast<RowTransaction*>(&transaction);
   return rows != nullptr && rows->try_extend_buffer(byte_count);
 }
