@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "sql/catalog/system_trees.h"
+#include "txn/waiting/protected_reads.h"
 
 namespace quorate {
 namespace {
@@ -83,6 +84,7 @@ Result<void> erase_batches(TransactionRunner& runner, TreeId tree, NotificationL
     }
     if (keys.empty()) return {};
     TRY(runner.run_one_shot({}, [&](Transaction& transaction) -> Result<void> {
+      declare_no_row_changes(transaction);
       for (const std::string& key : keys) {
         TRY(transaction.write_derived(tree, key, std::nullopt));
       }

@@ -7,6 +7,7 @@
 
 #include "base/codec.h"
 #include "sql/catalog/system_trees.h"
+#include "txn/waiting/protected_reads.h"
 
 namespace quorate {
 namespace {
@@ -175,6 +176,7 @@ void OutcomeLog::end_run(TransactionId id) {
   const auto start_empty_run = [&](Transaction& transaction) -> Result<void> {
     const std::optional<std::string> run_key = find_run_key(id);
     if (!run_key) return {};
+    declare_no_row_changes(transaction);
     // If the outcome of id is unknown, its commit record now precedes this one or never appears.
     TRY(transaction.get(get_lane_tree(id), *run_key, ReadMode::kExclusive));
     return transaction.put(get_lane_tree(id), make_run_key(id.writer_epoch.epoch, next_counter),

@@ -2,6 +2,8 @@
 
 #include "base/probe.h"
 #include "btree/search.h"
+#include "txn/pages/page_transaction.h"
+#include "txn/rows/key_read.h"
 
 namespace quorate {
 namespace {
@@ -13,6 +15,10 @@ bool has_undecided_optimistic_write(const PageEntry& entry) {
 }
 
 }  // namespace
+
+void declare_no_row_changes(Transaction& transaction) {
+  if (auto* const pages = dynamic_cast<PageTransaction*>(&transaction)) pages->declare_row_turns();
+}
 
 Result<std::optional<PageId>> find_optimistic_change(Writer& writer, const KeyRead& read,
                                                      ReadView& view, ReadView& later_view,
