@@ -94,9 +94,10 @@ bool is_compared_by_call(std::string_view name, const Overload& overload) {
                                                        "generate_series"};
   const std::vector<TypeId>& types = overload.parameter_types;
   return !kExcluded.contains(name) && !name.starts_with('_') && !name.starts_with("uuid_") &&
-         std::ranges::count(types, kRegproc) == 0 && std::ranges::count(types, kAnyEnum) == 0 &&
-         std::ranges::count(types, kRecord) == 0 && !(name == "age" && types.size() == 1) &&
-         !(name == "to_timestamp" && types.size() == 2);
+         std::ranges::count(types, kRegproc) == 0 &&
+         std::ranges::count(types, kRegprocedure) == 0 &&
+         std::ranges::count(types, kAnyEnum) == 0 && std::ranges::count(types, kRecord) == 0 &&
+         !(name == "age" && types.size() == 1) && !(name == "to_timestamp" && types.size() == 2);
 }
 
 class FunctionTest : public DifferentialTest {
