@@ -24,3 +24,5 @@ not tried. It would apply to every move, and nodes that are retired in different
 ## Test
 
 `tests/regressions/intermediate_membership_bypasses_holders.py`
+
+The script once failed under load, because it required the replacement of `storage-2` to end within 10 s of its death. Eight runs took 6.9 to 9.8 s. It now waits for that end.

@@ -15,8 +15,10 @@ of its own transaction after a `setval` under `LOCK TABLE`.
 
 ## Fix
 
-A transaction that has used a table gets `40001`, or is re-executed, if another session has repositioned the sequence and the next value is not beyond the snapshot's counter
+A transaction gets `40001`, or is re-executed, if another session has repositioned the sequence and the next value is not beyond the snapshot's counter
 and its own earlier values. The snapshot's counter is read only for a range of a generation that is new to the session.
+
+The first version applied only after the use of a table. Another tester showed that the `nextval` can precede it (`early_nextval_collides_with_old_snapshot.py`).
 
 ## Cost
 
@@ -24,4 +26,4 @@ An insert beside a `setval(s, max(id))` that moves back into unused reserved val
 
 ## Test
 
-Both scripts, in `tests/regressions`. They fail without the fix.
+The three scripts, in `tests/regressions`. They fail without the fix.

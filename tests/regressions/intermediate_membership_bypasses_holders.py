@@ -36,8 +36,9 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         time.sleep(8 if options.control else 0.3)
         os.kill(peer_pid, signal.SIGKILL)
         time.sleep(10)
-        if get_status(cluster)["moves"]:
-            raise RuntimeError("the move has not ended after 10 s")
+        # The replacement of storage-2 ends 7 to 10 s after its death.
+        if not wait_until(lambda: not get_status(cluster)["moves"], 30):
+            raise RuntimeError("the moves have not ended after 40 s")
         cluster.run_cli("cluster", "stop")
         names = [f"storage-{number}" for number in range(1, 10)]
         print("versions before:", [get_adopted_version(cluster, name) for name in names])

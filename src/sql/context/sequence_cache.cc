@@ -116,7 +116,7 @@ Result<bool> repeats_visible_value(SessionContext& context, const SequenceSchema
                                    std::optional<std::int64_t> own_value,
                                    const std::optional<SequenceCounter>& known_counter) {
   const ExecutionState& execution = context.transaction_state.execution;
-  if (!execution.has_read_tables || execution.snapshot_catalog == nullptr) return false;
+  if (execution.snapshot_catalog == nullptr) return false;
   const std::optional<SequenceParameters> old_parameters =
       find_sequence_parameters(*execution.snapshot_catalog, sequence.id);
   if (!old_parameters) return false;
