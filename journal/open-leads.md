@@ -77,6 +77,7 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 
 ## From reading the code
 
+- PostgreSQL rejects the dump of a view that passes a partition's row as its parent's type.
 - A logical restore reports definitions that form a cycle: an index and a view that name each other, or a default that calls its own routine.
 - A dump of PostgreSQL casts a literal to an array of a domain, which a generated column refuses, or to a table's row type, which a `CHECK` refuses.
 - With 9,000 sessions that read old snapshots at once, half got `57P03` on a healthy cluster. That was seen once.

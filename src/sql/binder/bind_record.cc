@@ -60,6 +60,22 @@ Expression make_record_call(std::string name, Function function,
           .operands = std::move(arguments)};
 }
 
+// A stored definition can convert the row of a partition that has since been detached, or that a
+// dump has not attached yet.
+bool is_unattached_partition(const StatementContext& context, TypeId source, TypeId target) {
+  if (!is_composite_type(source) || !is_composite_type(target) || source == target ||
+      !(context.is_binding_stored_sql || context.is_restoring() || context.is_loading_dump())) {
+    return false;
+  }
+  const auto* table = std::get_if<TableSchema>(context.catalog->find_type_object(source));
+  const auto* parent = std::get_if<TableSchema>(context.catalog->find_type_object(target));
+  const auto is_same_column = [](const ColumnSchema& left, const ColumnSchema& right) {
+    return left.name == right.name && left.type == right.type;
+  };
+  return table != nullptr && parent != nullptr && parent->partitioning &&
+         std::ranges::equal(table->columns, parent->columns, is_same_column);
+}
+
 bool is_constructor(const Expression& expression) {
   const auto* call = expression.get_if<plan::FunctionCall>();
   return call != nullptr && call->function->implementation == construct_record;
@@ -184,6 +200,7 @@ bool can_convert_fields(const StatementState& state, const Expression& expressio
        type = find_parent_row_type(state, *type)) {
     if (type == target) return true;
   }
+  if (is_unattached_partition(state.context, expression.type.id, target)) return true;
   return expression.type.id == TypeId::kRecord && is_composite_type(target) &&
          is_constructor(expression);
 }

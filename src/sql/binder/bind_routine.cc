@@ -200,7 +200,22 @@ Result<Candidate> select_converting_candidate(const StatementState& state,
     Result<Candidate> candidate = select_candidate(state, call, routines, arguments, types);
     if (candidate) return candidate;
   }
-  return original;
+  if (original) return original;
+  // An unattached partition has no order of ancestors, so only one routine may accept its row.
+  std::vector<Candidate> candidates;
+  for (const RoutineSchema* const& routine : routines) {
+    const std::optional<Candidate> match = match_parameters(*routine, call, arguments.size());
+    if (!match) continue;
+    for (std::size_t index = 0; index < arguments.size(); ++index) {
+      const TypeId target = match->overload.parameter_types[index];
+      types[index] =
+          can_convert_fields(state, arguments[index], target) ? target : arguments[index].type.id;
+    }
+    if (const Result<Candidate> candidate =
+            select_candidate(state, call, {&routine, 1}, arguments, types))
+      candidates.push_back(*candidate);
+  }
+  return candidates.size() == 1 ? candidates.front() : original;
 }
 
 // Returns what a polymorphic type stands for in the call, and any other type itself.
