@@ -22,6 +22,9 @@ Now the literal is stored without a cast, because the routine's parameter gives 
 stored SQL, and omitted from restores and dumps. A change of the table's columns that would break a parameter's default
 is refused, as for other expressions.
 
+A tester's `row_literal_default_shifts_fields.py` then showed that a change which keeps the number of columns shifted the
+fields. So a literal counts as a use of each column.
+
 ## Cost
 
 Such a change needs the routine to be dropped first.

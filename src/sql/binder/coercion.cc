@@ -102,6 +102,12 @@ Result<void> trace_named_objects(StatementState& state, TypeId type, const Value
     TRY(check_not_row_type(*state.context.catalog, named_type));
     if (const CatalogObject* object = state.context.catalog->find_type_object(named_type))
       ids.push_back(get_object_id(*object));
+  } else if (is_composite_type(type) && !check_not_row_type(*state.context.catalog, type)) {
+    // The literal fills the columns of that table or view by position.
+    const CatalogObject& object = *state.context.catalog->find_type_object(type);
+    for (const ColumnSchema& column : get_object_columns(object)) {
+      state.trace->used_fields.push_back({get_object_id(object), column.id, column.type});
+    }
   }
   return {};
 }

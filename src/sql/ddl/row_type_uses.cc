@@ -7,6 +7,7 @@
 #include "sql/catalog/object_names.h"
 #include "sql/catalog/partitions.h"
 #include "sql/ddl/dependencies.h"
+#include "sql/ddl/stored_expression.h"
 #include "sql/ddl/views.h"
 
 namespace quorate {
@@ -90,9 +91,12 @@ Result<void> check_parameter_defaults(CatalogEditor& editor, const Catalog& old_
     if (parameter.default_sql.empty() || check_not_row_type(old_catalog, parameter.type.id))
       continue;
     const auto trace_default = [&](bool /*is_old*/) -> Result<BindingTrace> {
-      TRY(bind_stored_expression(parameter.default_sql, editor.get_context(), nullptr,
-                                 parameter.type, "DEFAULT expressions"));
-      return BindingTrace();
+      const StoredSqlScope scope(editor.get_context());
+      BindingTrace trace;
+      TRY(bind_row_expression(TRY(parse_stored_expression(parameter.default_sql)),
+                              editor.get_context(), nullptr, parameter.type, "DEFAULT expressions",
+                              &trace));
+      return trace;
     };
     if (!TRY(keeps_fields(editor, old_catalog, trace_default)))
       return make_broken_expression_error(parameter.name, routine.name, parameter.default_sql);

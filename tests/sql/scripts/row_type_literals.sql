@@ -11,6 +11,7 @@ SELECT get_id();
 
 -- unsupported
 ALTER TABLE hubs DROP region;
+ALTER TABLE hubs DROP region, ADD note text;
 
 DROP FUNCTION get_id;
 CREATE TABLE routes (origin text DEFAULT get_name('(1,north,EU)') CHECK (origin <> get_name('(2,south,EU)')));
@@ -21,6 +22,7 @@ INSERT INTO routes VALUES ('south');
 
 -- unsupported
 ALTER TABLE hubs DROP region;
+ALTER TABLE hubs DROP region, ADD note text;
 
 CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
 CREATE TRIGGER keep_row BEFORE INSERT ON hubs FOR EACH ROW WHEN (get_name('(1,north,EU)') = NEW.name) EXECUTE FUNCTION keep_row();
