@@ -41,9 +41,13 @@ PARTITIONED_UPDATES = (
     ("UPDATE fees SET note = 'a'", 10),
     ("UPDATE fees SET id = 2", 10),
     ("UPDATE fees SET net = 6", 12),
+    ("""CREATE TRIGGER raise_fee BEFORE INSERT ON first_fees
+          FOR EACH ROW EXECUTE FUNCTION raise_fee();
+        UPDATE fees SET id = 1""", 14),
+    ("UPDATE fees SET id = 2", 14),
     ("""CREATE TRIGGER raise_fee BEFORE UPDATE ON second_fees
           FOR EACH ROW EXECUTE FUNCTION raise_fee();
-        UPDATE fees SET note = 'b'""", 14),
+        UPDATE fees SET note = 'b'""", 16),
 )
 
 

@@ -309,22 +309,22 @@ Result<BoundQuery> finish_search(StatementState& state, Search search,
                         make_node(std::move(search.modify), std::move(search.root)));
 }
 
-bool has_before_update_row_trigger(const Catalog& catalog, const TableSchema& table) {
-  const auto precedes_update = [](const TriggerSchema& trigger) {
-    return trigger.is_before && trigger.is_for_each_row && trigger.has_event(TriggerEvent::kUpdate);
+bool has_before_row_trigger(const Catalog& catalog, const TableSchema& table, TriggerEvent event) {
+  const auto precedes_event = [&](const TriggerSchema& trigger) {
+    return trigger.is_before && trigger.is_for_each_row && trigger.has_event(event);
   };
   return std::ranges::any_of(list_table_hierarchy(catalog, table), [&](const TableSchema* member) {
-    return std::ranges::any_of(member->triggers, precedes_update);
+    return std::ranges::any_of(member->triggers, precedes_event);
   });
 }
 
 // As in PostgreSQL, an UPDATE assigns a generated column only if it names it or one of its inputs,
 // or if a trigger can change an input.
-void unmark_unaffected_generated_columns(const Catalog& catalog, const ast::Update& update,
-                                         Modify& modify) {
+void keep_unaffected_generated_columns(const Catalog& catalog, const ast::Update& update,
+                                       Slot old_first_slot, Modify& modify) {
   const TableSchema& table = *modify.table;
   if (std::ranges::none_of(table.columns, &ColumnSchema::is_generated) ||
-      has_before_update_row_trigger(catalog, table)) {
+      has_before_row_trigger(catalog, table, TriggerEvent::kUpdate)) {
     return;
   }
   const Slot first_slot = modify.new_row.first_slot;
@@ -336,11 +336,17 @@ void unmark_unaffected_generated_columns(const Catalog& catalog, const ast::Upda
     }
   }
   const auto is_named = [&](Slot slot) { return named_slots.contains(slot); };
-  for (const plan::Assignment& assignment : modify.new_row.assignments) {
+  // A row that moves is inserted, and so is computed again after the triggers of its new partition.
+  const bool has_insert_trigger =
+      table.partitioning && has_before_row_trigger(catalog, table, TriggerEvent::kInsert);
+  for (plan::Assignment& assignment : modify.new_row.assignments) {
     const Slot index = assignment.slot - first_slot;
     if (!table.columns[index].is_generated()) continue;
     modify.updated_columns[index] = is_named(assignment.slot) ||
                                     std::ranges::any_of(get_read_slots(assignment.value), is_named);
+    if (modify.updated_columns[index] || has_insert_trigger) continue;
+    assignment.value = plan::make_expression(plan::SlotReference{old_first_slot + index},
+                                             table.columns[index].type);
   }
 }
 
@@ -398,7 +404,7 @@ Result<BoundQuery> bind_update(StatementState& state, const Scope& outer,
     search.scope.tables[0].columns[column_index].slot = assignment.slot;
     if (modify.updated_columns[column_index]) add_read_slots(assignment.value, search.read_slots);
   }
-  unmark_unaffected_generated_columns(*state.context.catalog, update, modify);
+  keep_unaffected_generated_columns(*state.context.catalog, update, search.first_slot, modify);
   return finish_search(state, std::move(search), update.returning);
 }
 
