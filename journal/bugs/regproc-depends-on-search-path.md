@@ -1,4 +1,4 @@
-# A `regproc` value depends on `search_path` (open)
+# A `regproc` value depended on `search_path`
 
 ## Found by
 
@@ -14,8 +14,8 @@ The value holds the name as the writing session typed or printed it.
 
 ## Fix
 
-None has been tried. [That of `regprocedure`](dump-loses-rows-with-regprocedure.md) should apply, but the names of
-built-in functions in the system tables have this type too.
+As [for `regprocedure`](dump-loses-rows-with-regprocedure.md), the value holds the name under the path of stored SQL, and output converts it for the session.
+A name that is no unique user-defined routine stays as it is, because the system tables hold built-in functions in this type.
 
 ## Cost
 
@@ -23,4 +23,4 @@ None.
 
 ## Test
 
-`tests/known_issues/regproc_value_depends_on_search_path.py` is expected to fail.
+That script, in `tests/regressions`. It fails without the fix.

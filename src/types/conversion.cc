@@ -14,6 +14,7 @@
 #include "types/numeric/numeric.h"
 #include "types/numeric/numeric_format.h"
 #include "types/representation.h"
+#include "types/routine_signature.h"
 #include "types/wire_format.h"
 
 namespace quorate {
@@ -159,9 +160,8 @@ std::optional<Conversion> find_string_conversion(TypeId source, TypeId target) {
     return make_text_conversion(source, target, kAssignment);
   }
   if (source == kRegprocedure && target == kRegproc) {
-    return Conversion{kImplicit, adapt([](std::string_view value, const Call& call) {
-                        const std::string signature = format_routine(value, call);
-                        return signature.substr(0, signature.find('('));
+    return Conversion{kImplicit, adapt([](std::string_view signature) {
+                        return std::string(get_signature_name(signature));
                       })};
   }
   if (!is_text_type(target)) return std::nullopt;
@@ -297,9 +297,8 @@ Result<std::int64_t> convert_routine_to_oid(std::string_view name, const Call& c
 std::string convert_oid_to_routine(std::int64_t oid, const Call& call) {
   std::optional<std::string> name;
   if (ObjectNameResolver* const names = call.context.object_names) {
-    const auto id = static_cast<std::uint32_t>(oid);
-    name = get_target(call) == kRegproc ? names->find_name(kRegproc, id)
-                                        : names->find_stored_signature(id);
+    name = names->find_stored_signature(static_cast<std::uint32_t>(oid));
+    if (name && get_target(call) == kRegproc) name->resize(get_signature_name(*name).size());
   }
   return name.value_or(oid == 0 ? "-" : std::to_string(oid));
 }
@@ -321,7 +320,7 @@ bool is_text_format_stable(TypeId type, bool is_input) {
   if (info.element_type) return is_text_format_stable(*info.element_type, is_input);
   if (is_input && (info.category == TypeCategory::kDatetime || is_enum_type(type))) return true;
   return is_record_type(type) || type == kTimestampTz || type == kRegclass ||
-         type == kRegnamespace || (type == kRegprocedure && is_input) ||
+         type == kRegnamespace || ((type == kRegproc || type == kRegprocedure) && is_input) ||
          ((is_float_type(type) || type == kInterval) && !is_input);
 }
 

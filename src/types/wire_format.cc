@@ -18,6 +18,7 @@
 #include "types/json/json_format.h"
 #include "types/numeric/numeric_format.h"
 #include "types/representation.h"
+#include "types/routine_signature.h"
 #include "types/size_limits.h"
 #include "types/text.h"
 #include "types/typmod.h"
@@ -40,6 +41,16 @@ Result<Value> parse_function_signature(std::string_view text, const EvaluationCo
   const std::uint32_t oid = TRY(context.object_names->resolve_oid(kRegprocedure, text));
   return Value::from_string(
       context.object_names->find_stored_signature(oid).value_or(std::string(text)));
+}
+
+// A name that is no user-defined routine, such as array_in, stays as it is.
+Value parse_function_name(std::string_view text, ObjectNameResolver* names) {
+  if (text.starts_with("pg_catalog.")) return Value::from_string(text.substr(text.find('.') + 1));
+  const std::optional<std::string> signature =
+      names == nullptr
+          ? std::nullopt
+          : names->find_stored_signature(names->resolve_oid(kRegproc, text).value_or(0));
+  return Value::from_string(signature ? get_signature_name(*signature) : text);
 }
 
 std::string format_signature(std::string_view signature, ObjectNameResolver* names) {
@@ -88,8 +99,7 @@ Result<Value> parse_valid_text(Type type, std::string_view text, const Evaluatio
     case kName:
       return Value::from_string(truncate_to_bytes(text, kMaxNameBytes));
     case kRegproc:
-      return Value::from_string(
-          text.substr(text.starts_with("pg_catalog.") ? text.find('.') + 1 : 0));
+      return parse_function_name(text, context.object_names);
     case kRegprocedure:
       return parse_function_signature(text, context);
     case kChar:
@@ -214,6 +224,7 @@ Result<void> append_text(TypeId type, const Value& value, const EvaluationContex
     case kRegnamespace:
       append_object_name(type, static_cast<std::uint32_t>(value.get_integer()), context, output);
       break;
+    case kRegproc:
     case kRegprocedure:
       output += format_signature(value.get_string(), context.object_names);
       break;
@@ -283,7 +294,7 @@ void append_binary(TypeId type, const Value& value, std::string& output,
     append_binary_record(RecordView(value), output, names);
   } else if (is_array_type(type)) {
     append_binary_array(type, value, output, names);
-  } else if (type == kRegprocedure) {
+  } else if (type == kRegproc || type == kRegprocedure) {
     output += format_signature(value.get_string(), names);
   } else {
     if (type == kJsonb) output += kJsonbWireVersion;

@@ -84,7 +84,8 @@ std::string CatalogNameResolver::format_stored_signature(std::string_view signat
     const StoredSqlScope scope(context_);
     return resolve_routine_text(context_, signature).value_or(0);
   }();
-  return find_name(TypeId::kRegprocedure, oid).value_or(std::string(signature));
+  return find_name(signature.ends_with(')') ? TypeId::kRegprocedure : TypeId::kRegproc, oid)
+      .value_or(std::string(signature));
 }
 
 std::span<const std::string> CatalogNameResolver::list_enum_values(TypeId type) {

@@ -43,7 +43,8 @@ std::string qualify_signature(const StatementContext& context, const std::string
       context.evaluation.object_names->resolve_oid(TypeId::kRegprocedure, signature).value_or(0));
   if (routine == nullptr) return signature;
   const RoutineFormatter formatter(context, /*is_qualified=*/true);
-  return formatter.format_routine_name(*routine) + formatter.format_input_types(*routine);
+  return formatter.format_routine_name(*routine) +
+         (signature.ends_with(')') ? formatter.format_input_types(*routine) : "");
 }
 
 // A stored literal beside an array of a domain is an array of the base type. PostgreSQL has no
@@ -191,7 +192,7 @@ Result<std::string> format_visible_expression(const StatementContext& context, s
         literal->text = format_type(*context.catalog, {*type}, /*is_qualified=*/true);
       }
     }
-    if (cast->type.name == "regprocedure")
+    if (cast->type.name == "regproc" || cast->type.name == "regprocedure")
       literal->text = context.evaluation.object_names->format_stored_signature(literal->text);
     if (cast->type.name != "regclass") return;
     if (const Result<Relation> relation = resolve_relation_text(*context.catalog, literal->text)) {
@@ -212,7 +213,8 @@ Result<std::string> format_view_query(StatementContext& context, const ViewSchem
       literals[position] =
           format_type(*context.catalog, {*literal.named_type}, /*is_qualified=*/true);
     }
-    if (literal.type.id == TypeId::kRegprocedure && literal.absolute_text)
+    if ((literal.type.id == TypeId::kRegproc || literal.type.id == TypeId::kRegprocedure) &&
+        literal.absolute_text)
       literals[position] = qualify_signature(context, *literal.absolute_text);
     if (literal.relation_id == 0) continue;
     literals[position] = format_relation_id(*context.catalog, literal.relation_id);

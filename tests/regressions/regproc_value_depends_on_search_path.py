@@ -23,9 +23,20 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         if not options.control:
             connection.execute("SET search_path = billing, public")
         connection.execute("INSERT INTO handlers VALUES ('billing.get_rate()'::regprocedure)")
-        connection.execute("RESET search_path")
+        connection.execute("""
+            INSERT INTO handlers VALUES ('billing.get_rate'), ('billing.get_rate'::regproc::oid);
+            CREATE VIEW public.default_handlers AS SELECT 'billing.get_rate'::regproc AS routine""")
+        if not options.control:
+            connection.execute("INSERT INTO handlers VALUES ('get_rate')")
+            connection.execute("ALTER TABLE handlers ALTER routine SET DEFAULT 'get_rate'")
+            names = connection.execute("SELECT DISTINCT routine::text FROM handlers").fetchall()
+            if names != [("get_rate",)]:
+                raise BugFound(f"expected the visible name get_rate, got {names}")
+            connection.execute("RESET search_path; INSERT INTO handlers DEFAULT VALUES")
+        connection.execute("INSERT INTO handlers TABLE default_handlers")
         rows = connection.execute(
-            "SELECT prosrc FROM handlers JOIN pg_proc ON pg_proc.oid = routine::oid").fetchall()
+            "SELECT DISTINCT prosrc FROM handlers JOIN pg_proc ON pg_proc.oid = routine::oid"
+        ).fetchall()
     if rows != [("SELECT 100",)]:
         raise BugFound(f"expected the body of billing.get_rate, 'SELECT 100', got {rows}")
 
