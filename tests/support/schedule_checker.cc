@@ -301,10 +301,24 @@ ScheduleChecker::~ScheduleChecker() {
 
 bool ScheduleChecker::is_allowed(const Schedule& schedule, const StepResult& final_rows) {
   schedule_ = &schedule;
-  std::vector<std::size_t> order;
-  const bool is_found = try_extend_order(order, final_rows);
-  reset_state();
-  return is_found;
+  const auto search_orders = [&](std::size_t order_count) {
+    reset_count_limit_ = reset_count_ + order_count;
+    std::vector<std::size_t> order;
+    const bool is_found = try_extend_order(order, final_rows);
+    reset_state();
+    return is_found;
+  };
+  constexpr std::size_t kQuickOrderCount = 10;
+  constexpr std::size_t kMaxOrderCount = 2000;
+  // Backtracking changes the first steps last, so each order of whole transactions gets a search.
+  client_ranks_ = {};
+  if (search_orders(kQuickOrderCount)) return true;
+  client_ranks_ = {0, 1, 2};
+  do {
+    if (search_orders(kQuickOrderCount)) return true;
+  } while (std::ranges::next_permutation(client_ranks_).found);
+  client_ranks_ = {};
+  return search_orders(kMaxOrderCount);
 }
 
 // Requires the state that order has produced.
@@ -317,6 +331,7 @@ bool ScheduleChecker::try_extend_order(std::vector<std::size_t>& order,
   }
   for (const std::size_t client_index : ready_clients) {
     if (client_index != ready_clients.front()) {
+      if (reset_count_ >= reset_count_limit_) return false;
       reset_state();
       // Statements that one commit has unblocked can continue in another order this time.
       const auto repeat_step = [&](std::size_t index) {
@@ -332,7 +347,7 @@ bool ScheduleChecker::try_extend_order(std::vector<std::size_t>& order,
   return false;
 }
 
-// In the order of the schedule, which is the likeliest to match.
+// By client_ranks_, and then in the order of the schedule.
 std::vector<std::size_t> ScheduleChecker::list_ready_clients() const {
   std::bitset<kScheduleClientCount> open_clients;
   for (std::size_t index = 0; index < clients_.size(); ++index) {
@@ -348,8 +363,9 @@ std::vector<std::size_t> ScheduleChecker::list_ready_clients() const {
       indexes.push_back(index);
     }
   }
-  std::ranges::sort(indexes, {},
-                    [&](std::size_t index) { return get_next_step(index).send_index; });
+  std::ranges::sort(indexes, {}, [&](std::size_t index) {
+    return std::pair(client_ranks_.at(index), get_next_step(index).send_index);
+  });
   return indexes;
 }
 
@@ -393,6 +409,9 @@ void ScheduleChecker::reset_state() {
     }
   } while (std::ranges::any_of(clients_, &Client::is_running));
   execute_checked(monitor_, schedule_->get_reset_sql());
+  // The server has no autovacuum, and dead rows would make a long search take quadratic time.
+  constexpr std::size_t kResetsPerVacuum = 200;
+  if (++reset_count_ % kResetsPerVacuum == 0) execute_checked(monitor_, "VACUUM");
 }
 
 }  // namespace quorate

@@ -89,7 +89,7 @@ class ScheduleChecker {
   ~ScheduleChecker();
 
   // Returns whether PostgreSQL gives the results of schedule, and then final_rows, in some order
-  // that sends no step before one of its earlier_commits has ended.
+  // that sends no step before one of its earlier_commits has ended. Tries about 2,000 orders.
   bool is_allowed(const Schedule& schedule, const StepResult& final_rows);
 
  private:
@@ -109,6 +109,9 @@ class ScheduleChecker {
   PostgresConnection monitor_;
   std::vector<Client> clients_;
   const Schedule* schedule_ = nullptr;
+  std::array<int, kScheduleClientCount> client_ranks_{};
+  std::size_t reset_count_ = 0;
+  std::size_t reset_count_limit_ = 0;
 };
 
 }  // namespace quorate
