@@ -29,6 +29,19 @@ Four details were added while building them:
 | `FirstRollbackSucceedsIfPostgresAllowsItsResults`, `FirstRollbackSucceedsAfterACommitWithACurrentRead` | `CurrentReadCommitsBesideAWriteThatIsRolledBack` |
 | `LargeUpdateCommitsBesideAnInsertOutsideItsRange` | `LargeUpdateCommitsByItsRetryBesideAnInsertOutsideItsRange`, and beside steady inserts `large_update_after_write_commits_beside_inserts.py` |
 
+### Schedules of three sessions
+
+`ReadCommittedScheduleTest` and `WaitingScheduleSearchTest` search for an order in which PostgreSQL gives the same results. The first found
+[two bugs](../bugs/empty-insert-passes-truncate.md). After their fix, seeds 0 to 99 matched in 99,999 of 100,000 schedules. The other one, in seed 58, needs
+PostgreSQL to pause a first `UPDATE` between its snapshot and its row lock, which the checker cannot arrange. That explanation is by hand. The second test ran five seeds of 200.
+
+The checker has these exemptions:
+
+- A rollback, and the commit of a transaction without writes, may precede an acknowledged commit.
+- Beside a table lock or schema change, so may a statement that follows a write and is rolled back. Its transaction keeps the snapshot, and notices a conflict only at a commit.
+- `23514` at the commit of a new `CHECK` counts as a conflict.
+- At most one session locks or alters a table, and it [does not disconnect](../bugs/rolled-back-lock-holder-passes-reader.md).
+
 ### Cost
 
 Commit `ee17a597`, which has these rules and the other fixes of that time, alternated three times with release 0.4.0 on an idle machine with 32 cores. The cluster had six
