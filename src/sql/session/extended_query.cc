@@ -281,6 +281,7 @@ class ExtendedQuery final : public Batch {
       portal->starts_before_fetch = request.row_limit != 0 && !portal->snapshot &&
                                     context_.settings.get_values().waits_on_conflict &&
                                     is_unmodifying_query(*portal->statement);
+      portal->is_started_by_fetch = true;
       TRY(locate_failure(start_portal(*portal), *statement.get_source()));
       // The Sync of this batch has arrived in copy-in mode, which ignores it.
       if (is_copy_from(statement)) keep_transaction_open();

@@ -15,6 +15,7 @@ Result<std::shared_ptr<Portal>> PortalSet::create_portal(
     unnamed_.result_formats.clear();
     unnamed_.commits_at_sync = false;
     unnamed_.starts_before_fetch = false;
+    unnamed_.is_started_by_fetch = false;
     unnamed_.waiting_plan.reset();
     unnamed_.plan.reset();
     unnamed_.snapshot.reset();
@@ -118,6 +119,13 @@ void PortalSet::close_running_portals() {
 }
 
 void PortalSet::close_portals_since(std::uint64_t creation_count) {
+  const auto undo_first_fetch = [](Portal& portal) {
+    if (portal.is_in_first_fetch && portal.rows.is_running()) portal.rows.close();
+  };
+  undo_first_fetch(unnamed_);
+  for (const auto& [name, portal] : named_) {
+    undo_first_fetch(*portal);
+  }
   const auto is_invalid = [&](const Portal& portal) {
     return portal.creation_index >= creation_count ||
            (portal.rows.is_running() && !portal.snapshot);

@@ -50,6 +50,8 @@ struct Portal {
   bool commits_at_sync = false;
   // Its start must have no side effect, because the client may not fetch all rows.
   bool starts_before_fetch = false;
+  // The request that has started it is also its first fetch.
+  bool is_started_by_fetch = false;
   // No further rows are read, so a query must not compute them.
   std::uint64_t row_limit = kNoRowLimit;
   // Outlives its transaction, if that commits.
@@ -70,6 +72,8 @@ struct Portal {
   RowStream rows;
   // Set if each fetch computes its own rows, and has to wait for table rows.
   std::shared_ptr<CachedPlan> waiting_plan;
+  // Set during the first such fetch. Undoing its execution keeps the portal.
+  bool is_in_first_fetch = false;
   // See Transaction::confirm_statement.
   bool confirms_empty_result = false;
 };

@@ -12,6 +12,7 @@
 #include "sql/plan_cache/plan_properties.h"
 #include "sql/replication/published_names.h"
 #include "sql/replication/slot_session.h"
+#include "txn/conflict_error.h"
 
 namespace quorate {
 namespace {
@@ -410,14 +411,26 @@ Result<CommandTag> StatementExecutor::start_query(
 Result<void> StatementExecutor::run_waiting_query(const std::shared_ptr<CachedPlan>& plan,
                                                   std::span<const Value> parameters, Portal& portal,
                                                   std::uint64_t row_limit) {
-  return transactions_.run_waiting_statement(plan.get(), [&]() -> Result<void> {
+  // A repetition has a later snapshot, which can show rows that followed the Bind or DECLARE.
+  const bool may_repeat = portal.waiting_plan == nullptr || portal.is_started_by_fetch;
+  std::size_t execution_count = 0;
+  bool has_requested_restart = false;
+  TRY(transactions_.run_waiting_statement(plan.get(), [&]() -> Result<void> {
+    if (++execution_count > 1 && !may_repeat) return {};
     if (std::vector<LockedRow>* rows = context_.statement->locked_rows) rows->clear();
     Result<void> result = portal.rows.open(context_, plan, parameters, /*digest=*/nullptr);
     if (result) result = portal.rows.compute_rows(row_limit);
     if (row_limit == portal.row_limit) portal.rows.discard_uncomputed_rows();
     if (!result) portal.rows.close();
+    has_requested_restart = !result && result.error()->code == kRestartRequested;
     return result;
-  });
+  }));
+  if (execution_count == 1 || may_repeat) return {};
+  if (!has_requested_restart) return make_conflict_error("a concurrent update");
+  // A retry would need the same repetition.
+  return make_error(ErrorCode::kFeatureNotSupported,
+                    "with quorate.on_conflict = wait, a side effect that cannot be undone is not "
+                    "supported in the condition or sort key of a cursor");
 }
 
 Result<bool> StatementExecutor::try_run_waiting_query(const std::shared_ptr<CachedPlan>& plan,
@@ -434,15 +447,17 @@ Result<bool> StatementExecutor::try_run_waiting_query(const std::shared_ptr<Cach
   return is_complete;
 }
 
-// Only the first fetch can be repeated after a wait.
+// Only a fetch that has started the portal can be repeated after a wait.
 Result<void> StatementExecutor::compute_waiting_rows(Portal& portal, std::uint64_t row_limit) {
   TRY(portal.rows.check_settings());
   const bool is_first_fetch = portal.rows.is_pending();
   if (is_first_fetch) portal.rows.close();
+  portal.is_in_first_fetch = is_first_fetch;
   Result<void> result =
       is_first_fetch ? run_waiting_query(portal.waiting_plan, portal.parameters, portal, row_limit)
                      : transactions_.run_unrepeatable_statement(
                            [&] { return portal.rows.compute_rows(row_limit); });
+  portal.is_in_first_fetch = false;
   // The rows are unconfirmed, and the portal can survive the ROLLBACK TO that follows.
   if (!result) portal.rows.close_with_error(result.error());
   return result;

@@ -218,7 +218,8 @@ Result<bool> WaitingStatement::has_changed_read(ReadScope scope) const {
     const SchemaTracker& schema = writer.get_pipeline().get_schema();
     // The leaves of a dropped tree do not show later writes, and may have been freed.
     if (std::ranges::any_of(get_reads(), [&](const KeyRead& read) {
-          return schema.has_changed_since(read.tree, rows_.get_schema_version());
+          return std::ranges::count(kDefinitionNeutralTrees, read.tree) == 0 &&
+                 schema.has_changed_since(read.tree, rows_.get_schema_version());
         })) {
       return make_conflict_error("a concurrent schema change");
     }

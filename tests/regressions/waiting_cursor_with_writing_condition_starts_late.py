@@ -1,7 +1,7 @@
-"""Under on_conflict = wait, a locking cursor whose condition writes starts at its first FETCH.
+"""Under on_conflict = wait, a locking cursor whose condition writes started at its first FETCH.
 
-If one of its rows has changed by then, it also returns a row that another session has inserted
-after the DECLARE. PostgreSQL 15 omits that row.
+If one of its rows had changed by then, it also returned a row that another session had inserted
+after the DECLARE. PostgreSQL 15 omits that row. The fetch may get 40001 instead, if a retry works.
 
 --control calls the function in the select list instead.
 """
@@ -23,14 +23,25 @@ def reproduce_bug(options: argparse.Namespace) -> None:
             cluster.open_connection(options="-c quorate.on_conflict=wait") for _ in range(2))
         worker.execute(SCHEMA)
         query = "record_run(id) FROM jobs" if options.control else "FROM jobs WHERE record_run(id)"
-        worker.execute(f"BEGIN; DECLARE batch CURSOR FOR SELECT {query} FOR UPDATE")
+        declaration = f"BEGIN; DECLARE batch CURSOR FOR SELECT {query} FOR UPDATE"
+        worker.execute(declaration)
         rival.execute("SET lock_timeout = '1s'")
         rival.execute("INSERT INTO jobs VALUES (2)")
         # It times out if the DECLARE has locked the row.
         with contextlib.suppress(errors.LockNotAvailable):
             rival.execute("UPDATE jobs SET id = 1 WHERE id = 1")
-        if (row_count := worker.execute("FETCH ALL batch").rowcount) != 1:
-            raise BugFound(f"expected 1 row, got {row_count}")
+        expected_count = 1
+        try:
+            row_count = worker.execute("FETCH ALL batch").rowcount
+        except errors.SerializationFailure:
+            worker.execute(f"ROLLBACK; {declaration}")
+            expected_count = 2
+            row_count = worker.execute("FETCH ALL batch").rowcount
+        worker.execute("COMMIT")
+        run_count = worker.execute("SELECT count(*) FROM runs").fetchone()[0]
+        if (row_count, run_count) != (expected_count, expected_count):
+            raise BugFound(
+                f"expected {expected_count} rows and runs, got {row_count} and {run_count}")
 
 
 run_reproduction(reproduce_bug)
