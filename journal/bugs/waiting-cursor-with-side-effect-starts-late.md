@@ -18,9 +18,7 @@ The plan is split (`plan_cache/output_split.h`). `DECLARE` or Bind reads, locks 
 Each fetch computes that part for its rows, at no snapshot, so the statements of its functions wait like any other.
 
 The query still starts at its first fetch if the side effect is in a condition, a sort key or under `OFFSET`, or shares a column
-with a subquery or a stable routine. `tests/known_issues/waiting_cursor_with_writing_condition_starts_late.py` shows that.
-Two fixes of that case were rejected by reasoning, without a trial. Deferring the condition would lock the rows that it rejects, as in
-`WHERE pg_try_advisory_xact_lock(id)`. Not repeating the first fetch would give `40001` after every wait for a changed row.
+with a subquery or a stable routine. [A later fix](waiting-cursor-with-writing-condition-starts-late.md) keeps its snapshot.
 
 ## Cost
 
