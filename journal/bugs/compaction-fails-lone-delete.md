@@ -32,3 +32,9 @@ An independent model tester found that a large `DELETE` now adds a marker for a 
 (`tests/regressions/large_delete_loses_on_marker_leaf.py`). Now `MarkerReplacer` erases the entry instead when the transaction outgrows its buffer,
 at up to 16 searches for each such marker. It keeps a marker that a cursor may show, or whose entry the transaction also writes.
 `replaced_markers_keep_index.py` checks the index afterwards.
+
+## Failed attempt for schema-changing transactions
+
+The compactor was made to wait for open transactions up to 16,384 markers, and each transaction that stopped buffering postponed it.
+`compaction_fails_schema_changing_delete.py` still failed, probably because the postponed markers reach that limit in its later rounds. A long transaction would
+also have suspended markers for all other clients, so the change was dropped.

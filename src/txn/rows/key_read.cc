@@ -21,7 +21,11 @@ Result<std::optional<std::string>> find_change_in_range(ReadView& view, ReadView
                                               [&] { return transaction.check_for_interrupt(); }))) {
     if (!get_sharded_trees(transaction).has_tree(tree)) return key;
     const bool existed = TRY(has_logical_key(view, tree, *key));
-    if (existed != TRY(has_logical_key(later_view, tree, *key))) return key;
+    if (existed != TRY(has_logical_key(later_view, tree, *key))) {
+      // A speculative view can have a compaction's write of the entry without that of the marker.
+      if (later_view.is_speculative()) return later_view.request_restart();
+      return key;
+    }
     range.begin = get_next_key(*key);
   }
   return std::nullopt;
