@@ -7,6 +7,7 @@
 #include "sql/context/parallel_tasks.h"
 #include "sql/context/temporary_objects.h"
 #include "sql/plan/privileges.h"
+#include "txn/sharded_trees.h"
 #include "types/formats/integer_format.h"
 
 namespace quorate {
@@ -224,7 +225,12 @@ void SessionContext::set_transaction(Transaction* new_transaction) {
 }
 
 Transaction& SessionContext::get_shared_transaction() const {
-  return temporary_objects ? temporary_objects->unwrap_transaction(*transaction) : *transaction;
+  if (!temporary_objects) return *transaction;
+  Transaction& target = temporary_objects->unwrap_transaction(*transaction);
+  if (&target != transaction) return target;
+  // The snapshot of a routine has a wrapper of its own.
+  auto* const wrapper = dynamic_cast<TransactionWrapper*>(transaction);
+  return wrapper != nullptr ? wrapper->get_target() : target;
 }
 
 Result<ObjectId> SessionContext::allocate_temporary_id() {

@@ -81,11 +81,21 @@ Result<void> read_all_rows(SessionContext& context, const TableSchema& table, Re
   return {};
 }
 
+// Requires that both catalogs have the table.
+bool has_same_partitions(const Catalog& old_catalog, const Catalog& catalog, ObjectId table_id) {
+  return std::ranges::equal(
+      list_table_hierarchy(old_catalog, *old_catalog.find_object<TableSchema>(table_id)),
+      list_table_hierarchy(catalog, *catalog.find_object<TableSchema>(table_id)), {},
+      &TableSchema::id, &TableSchema::id);
+}
+
 // Reads the tables of the earlier LOCK statements, which have used old_catalog, at a new snapshot.
 Result<void> repeat_table_locks(SessionContext& context, const Catalog& old_catalog) {
   for (const auto [id, is_shared] : context.transaction_state.execution.is_shared_by_locked_table) {
-    if (!has_same_definition(old_catalog, *context.catalog, id))
+    if (!has_same_definition(old_catalog, *context.catalog, id) ||
+        !has_same_partitions(old_catalog, *context.catalog, id)) {
       return make_conflict_error("a concurrent schema change");
+    }
     TRY(read_all_rows(context, *context.catalog->find_object<TableSchema>(id),
                       is_shared ? ReadMode::kValidated : ReadMode::kExclusive));
   }

@@ -230,6 +230,9 @@ Result<NestedResult> NestedStatementExecutor::execute_statement(const NestedStat
   Portal portal{.row_limit = statement.row_limit.value_or(kNoRowLimit)};
   std::shared_ptr<CachedPlan> plan = TRY(prepare_portal(statement, portal));
   if (std::unique_ptr<Transaction> snapshot = TRY(open_own_snapshot(plan.get()))) [[unlikely]] {
+    // setval confirms only the reads of this snapshot, but its position can come from the caller.
+    if (plan->plan->calls_setval)
+      TRY(context_.runner->confirm_reads(context_.get_shared_transaction()));
     frame.access_limit = TableAccess::kRead;
     snapshot_scope.emplace(context_, std::move(snapshot), snapshot_depth_);
     if (TRY(snapshot_scope->load_newer_catalog())) {
@@ -269,8 +272,6 @@ Result<std::unique_ptr<Transaction>> NestedStatementExecutor::open_own_snapshot(
     const CachedPlan* plan) {
   if (plan == nullptr || !plan->plan->uses_snapshot()) return nullptr;
   ExecutionState& execution = context_.transaction_state.execution;
-  const SessionLocks* const locks = context_.find_locks();
-  const bool has_lock = execution.has_new_lock || (locks != nullptr && !locks->is_unused());
   const StatementFrame& frame = *context_.statement;
   if (frame.access_limit == TableAccess::kFull) {
     if (!frame.has_open_scans || !transactions_.is_interactive() ||
@@ -285,7 +286,7 @@ Result<std::unique_ptr<Transaction>> NestedStatementExecutor::open_own_snapshot(
     }
     if (plan->kind != StatementKind::kRead || !precedes_first_write(context_, transactions_))
       return nullptr;
-    return transactions_.open_current_snapshot(/*may_share_sync_point=*/!has_lock);
+    return transactions_.open_current_snapshot(/*may_share_sync_point=*/!execution.has_new_lock);
   }
   if (!lacks_own_snapshot()) return nullptr;
   if (snapshot_depth_ == 0 && !transactions_.renews_snapshot() &&
@@ -296,6 +297,8 @@ Result<std::unique_ptr<Transaction>> NestedStatementExecutor::open_own_snapshot(
     TRY(transactions_.handle_new_lock());
     return nullptr;
   }
+  const SessionLocks* const locks = context_.find_locks();
+  const bool has_lock = execution.has_new_lock || (locks != nullptr && !locks->is_unused());
   // The snapshot of a cursor can precede a lock of an earlier statement, or its fetch. Within one
   // statement, its own snapshot is a valid one, and a newer catalog could fail it.
   if (!has_lock && !context_.is_reading_portal && snapshot_depth_ == 0 &&
@@ -303,7 +306,7 @@ Result<std::unique_ptr<Transaction>> NestedStatementExecutor::open_own_snapshot(
       !record_embedded_read()) {
     return nullptr;
   }
-  return transactions_.open_current_snapshot(/*may_share_sync_point=*/!has_lock);
+  return transactions_.open_current_snapshot(/*may_share_sync_point=*/!execution.has_new_lock);
 }
 
 bool NestedStatementExecutor::record_embedded_read() {

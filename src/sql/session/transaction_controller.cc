@@ -182,6 +182,8 @@ Result<void> TransactionController::take_snapshot(bool is_strong) {
     context_.runner->extend_retry_window(wait_duration);
     context_.freezer.extend_retry_window(wait_duration);
   }
+  // An earlier transaction or execution of the batch can have acquired a lock.
+  if (context_.find_locks() != nullptr) has_synchronized_batch_ = false;
   TRY(context_.freezer.freeze_for_retry());
   TransactionOptions options = get_options();
   options.is_strong |= is_strong;
@@ -454,6 +456,8 @@ Result<void> TransactionController::handle_new_lock() {
     return make_restart_error("the commits of the previous holder of a lock");
   }
   execution.has_new_lock = false;
+  // An earlier sync point can precede the commit of the previous holder.
+  has_synchronized_batch_ = false;
   if (!has_snapshot()) return {};
   if (is_interactive() && !execution.has_read_tables && !execution.has_writing_statement) {
     // A client that got a cancellation would never unlock. Its next statement takes the snapshot.
