@@ -138,7 +138,11 @@ Result<void> TableFreezer::freeze_for_truncation(std::span<const TableSchema* co
 }
 
 Result<bool> TableFreezer::wait_for_freeze(const SchemaProposal& proposal, Duration timeout) {
-  if (std::ranges::count(proposal_ids_, proposal.id) > 0) return false;
+  // The second list has the freezes that the commits of earlier executions have published.
+  if (std::ranges::count(proposal_ids_, proposal.id) > 0 ||
+      std::ranges::count(context_.transaction_state.proposal_ids, proposal.id) > 0) {
+    return false;
+  }
   const EventLoop& loop = context_.shared.loop;
   if (!proposal.wait_deadline) proposal.wait_deadline = loop.get_time() + timeout;
   const MonotonicTime deadline = *proposal.wait_deadline;

@@ -20,6 +20,8 @@ class HeldLeaves {
 
  private:
   void hold_leaves(std::span<const PageId> leaves);
+  // Loads and holds the leaves after leaf, up to that of last_key. Returns the last one reached.
+  Result<PageId> load_right_siblings(ReadView& view, PageId leaf, std::string_view last_key);
 
   PageReader& reader_;
   std::uint64_t cache_generation_ = 0;
