@@ -67,6 +67,18 @@ bool has_own_retry(const SessionContext& context, const Plan& plan) {
          has_nowait_lock(plan);
 }
 
+// Returns whether a field of a row type of old_catalog has another index in catalog.
+template <typename Schema>
+bool has_moved_fields(const Catalog& old_catalog, const Catalog& catalog) {
+  return std::ranges::any_of(old_catalog.list_objects<Schema>(), [&](const Schema* old_schema) {
+    const auto* schema = catalog.find_object<Schema>(old_schema->id);
+    if (schema == nullptr || schema == old_schema) return false;
+    const auto [old_column, column] = std::ranges::mismatch(
+        old_schema->columns, schema->columns, {}, &ColumnSchema::id, &ColumnSchema::id);
+    return old_column != old_schema->columns.end() && column != schema->columns.end();
+  });
+}
+
 // Makes the context use another snapshot, and increments depth, until it is destroyed.
 class SnapshotScope {
  public:
@@ -95,6 +107,15 @@ class SnapshotScope {
     TRY(context_.load_catalog(*snapshot_));
     TRY(check_relation_changes(context_, *context_.runner, *execution.snapshot_catalog,
                                execution.snapshot_schema_version));
+    // The variables, arguments and result of the routine keep the row types of the older catalog.
+    const Catalog& old_catalog = old_catalog_->get_shared_part();
+    const Catalog& catalog = context_.catalog->get_shared_part();
+    if (old_catalog.get_change_count() != catalog.get_change_count() &&
+        (has_moved_fields<TableSchema>(old_catalog, catalog) ||
+         has_moved_fields<ViewSchema>(old_catalog, catalog) ||
+         has_moved_fields<TypeSchema>(old_catalog, catalog))) {
+      return make_conflict_error("a concurrent change of a row type");
+    }
     return true;
   }
 
