@@ -74,9 +74,13 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 -
 - With waiting, a one-shot `UPDATE` skips values of a `CYCLE` sequence. Senders of notifications that take 1.2 s run serially.
 - Of two concurrent `force-restart` commands, one can wait 60 s. `cluster verify` took over 100 s on 4,096 nearly empty segments.
+- With `extra_float_digits <= 0`, a stored composite literal that also has a time field keeps its float rounded.
+- With two publications of different partition roots, a `TRUNCATE` of a middle table was once sent where PostgreSQL sends nothing.
+- With 2,000 partitions, `pg_dump -s` took 15 s and `TRUNCATE` 5 s on a busy machine.
 
 ## From reading the code
 
+- `LOCK TABLE` fixes a `REPEATABLE READ` snapshot early, unlike PostgreSQL.
 - PostgreSQL rejects the dump of a view that passes a partition's row as its parent's type.
 - A logical restore reports definitions that form a cycle: an index and a view that name each other, or a default that calls its own routine.
 - A dump of PostgreSQL casts a literal to an array of a domain, which a generated column refuses, or to a table's row type, which a `CHECK` refuses.
@@ -119,8 +123,7 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 
 ## Tests
 
-- `RepositoryFixture` has no epoch ids, so it accepts unverified history and would miss a false refusal. The simulator never exercises a foreign forced restart.
-- `FourLinkTest` lets no entry time out, and so never reaches the branch in which the writer gives up its epoch.
+- The simulator never exercises a foreign forced restart.
 - No seed reaches the spare sequence ranges, because their thresholds are not drawn.
 - `ProtectedReadTest.FindsTheWriteOfASessionThatHasPassedATableLock` also passes without `declare_table_lock`.
 - No test notices if `SyncPoints::request_point` shares the sync point of an earlier round.
