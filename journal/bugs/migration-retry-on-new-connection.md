@@ -27,3 +27,5 @@ another writer first has to lose there.
 ## Test
 
 `tests/regressions/migration_retry_on_new_connection_starves.py`
+
+`TableFreezerTest.LateRetryDelaysNoWrite` required the bug. `LateRetryCommitsAndOtherStatementsDelayNoWrite` and `RetryAfterFiveMinutesDelaysNoWrite` replace it.
