@@ -303,6 +303,8 @@ Result<std::unique_ptr<Transaction>> NestedStatementExecutor::open_own_snapshot(
       // A repeatable statement compares its reads only at its end, which polling never reaches.
       if (!execution.has_slept || has_own_retry(context_, *plan->plan) || !record_embedded_read())
         return nullptr;
+      // A write needs the repetition after a wait for its row. Until one finds a row, it may poll.
+      if (plan->plan->is_modifying && context_.used_trees.has_writes()) return nullptr;
       TRY(context_.row_waiter->prepare_side_effect());
     }
     if (plan->kind != StatementKind::kRead || !precedes_first_write(context_, transactions_))
