@@ -8,10 +8,12 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `salvage_repeats_value_of_short_sequence.py`
 - `dump_of_old_view_has_unknown_option.py`, `dump_of_domain_array_trigger_is_rejected.py`
 - `upgrade_keeps_faulty_definitions.py`
+- `upgraded_partial_index_fails_on_conflict.py`
 - `disconnected_lock_holder_passes_reader.py`
 - `read_committed_readers_see_opposite_orders.py`
 - `pooled_iso_client_inherits_date_order.py`, `pooled_startup_mdy_counts_as_choice.py`
 - `computed_sequence_block_overlaps_other_range.py`
+- `restore_after_salvage_repeats_sequence_value.py`
 - `polling_without_sleep_never_ends.py`
 - `simultaneous_serial_inserts_stall_with_small_cache.py`
 - `discarded_disk_excludes_nodes.py`
@@ -19,6 +21,7 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `large_copy_with_random_keys_blocks_inserts.py`
 - `retry_loses_during_long_lock_wait.py`
 - `nowait_of_changed_rows_starves.py`, `new_job_fails_protected_search.py`, `queue_workers_stall_on_shared_counter.py`
+- `polling_routine_under_scan_gets_conflict.py`
 - `large_update_blocks_short_writes.py`
 - `table_lock_holder_gets_needless_conflict.py`
 - `slot_creation_after_read_fails_its_block.py`

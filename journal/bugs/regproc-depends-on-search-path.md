@@ -17,9 +17,12 @@ The value holds the name as the writing session typed or printed it.
 As [for `regprocedure`](dump-loses-rows-with-regprocedure.md), the value holds the name under the path of stored SQL, and output converts it for the session.
 A name that is no unique user-defined routine stays as it is, because the system tables hold built-in functions in this type.
 
+Their text then depended on the session but still counted as immutable, so an index on it missed rows (another tester, `regprocedure_text_index_misses_rows.py`).
+That cast is now stable, as in PostgreSQL.
+
 ## Cost
 
-None.
+An index on that text is refused. An existing one can miss rows under another `search_path`.
 
 ## Test
 

@@ -320,7 +320,7 @@ bool is_text_format_stable(TypeId type, bool is_input) {
   if (info.element_type) return is_text_format_stable(*info.element_type, is_input);
   if (is_input && (info.category == TypeCategory::kDatetime || is_enum_type(type))) return true;
   return is_record_type(type) || type == kTimestampTz || type == kRegclass ||
-         type == kRegnamespace || ((type == kRegproc || type == kRegprocedure) && is_input) ||
+         type == kRegnamespace || type == kRegproc || type == kRegprocedure ||
          ((is_float_type(type) || type == kInterval) && !is_input);
 }
 

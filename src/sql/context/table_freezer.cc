@@ -39,8 +39,9 @@ TableFreezer::~TableFreezer() {
 }
 
 void TableFreezer::record_statement_text(std::string_view sql) {
+  // The transactions of an application can start with the same text as a migration.
   if (!context_.transaction_state.execution.snapshot_catalog)
-    first_statement_hash_ = std::hash<std::string_view>()(sql);
+    first_statement_hash_ = std::hash<std::string_view>()(sql) ^ context_.role_id;
 }
 
 Result<void> TableFreezer::freeze_for_retry() {

@@ -487,7 +487,8 @@ Result<void> analyze_index_expressions(StatementContext& context, const TableSch
   const auto analyze_sql = [&](std::string_view sql, Type type) -> Result<Type> {
     const plan::Expression expression =
         TRY(bind_stored_expression(sql, context, &table, type, kIndexClause));
-    if (contains_expression(expression, is_mutable_node)) {
+    // Earlier releases accepted the text of a regproc or regprocedure.
+    if (!context.is_restoring() && contains_expression(expression, is_mutable_node)) {
       return make_error(ErrorCode::kInvalidObjectDefinition,
                         "index expression {} calls a function that is not immutable", sql);
     }
