@@ -15,6 +15,7 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `computed_sequence_block_overlaps_other_range.py`
 - `restore_after_salvage_repeats_sequence_value.py`
 - `polling_without_sleep_never_ends.py`
+- `log_catch_up_uses_disk_reserve.py`
 - `simultaneous_serial_inserts_stall_with_small_cache.py`
 - `discarded_disk_excludes_nodes.py`
 - `salvage_cannot_combine_memberships.py`
@@ -30,5 +31,6 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `sender_without_retries_gets_conflict.py`
 - `shared_lock_of_other_row_fails_clock_reader.py`
 - `cascade_trigger_runs_as_calling_role.py`
+- `added_column_breaks_detached_row_conversion.py`
 - `psycopg_conflict_has_no_sqlstate.py`
 - `small_client_differences.py`

@@ -36,3 +36,6 @@ A node with too little space for a compaction waits for an operator, but keeps v
 
 The script first retained 16 MiB of log. Reading that took about 45 MiB for the WAL and a checkpoint, and so used the reserve although no page was copied. It now
 retains 1 MiB, and also requires that the copy ends once the disk has grown. The build without the fix still fails it.
+
+The regression script retains 1 MiB of each log instead of 16, so that only the copy needs space. With 16 MiB, the log entries alone use the reserve. A second reader
+showed that this remains, so the original workload is the expected failure `log_catch_up_uses_disk_reserve.py`.

@@ -19,6 +19,7 @@ A name that is no unique user-defined routine stays as it is, because the system
 
 Their text then depended on the session but still counted as immutable, so an index on it missed rows (another tester, `regprocedure_text_index_misses_rows.py`).
 That cast is now stable, as in PostgreSQL.
+A second reader found that `<` on these types compared names. It now compares OIDs (`routine_signatures.sql`).
 
 ## Cost
 

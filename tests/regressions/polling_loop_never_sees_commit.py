@@ -43,15 +43,15 @@ def check_polling(
 ) -> list[str]:
     failures = []
     poller.execute(
-        "SET default_transaction_isolation = 'read committed'; SET statement_timeout = '15s'"
+        "SET default_transaction_isolation = 'read committed'; SET statement_timeout = '5s'"
     )
-    cases = itertools.product(("error", "wait"), STATEMENTS)
-    for job_id, (policy, template) in enumerate(cases):
+    cases = itertools.product(("error", "wait"), STATEMENTS, (0.5, 1.2))
+    for job_id, (policy, template, delay_seconds) in enumerate(cases):
         statement = ("SELECT wait_for_job({})" if is_control else template).format(job_id)
         for connection in (worker, poller):
             connection.execute(f"SET quorate.on_conflict = {policy}")
         timer = threading.Timer(
-            1.2, worker.execute, [f"INSERT INTO finished_jobs VALUES ({job_id})"]
+            delay_seconds, worker.execute, [f"INSERT INTO finished_jobs VALUES ({job_id})"]
         )
         timer.start()
         try:

@@ -54,7 +54,9 @@ def create_copies(cluster: Cluster, is_control: bool) -> None:
     log_bytes = get_log_bytes(cluster)
     first.pgconn.send_query(CLAIM.format("first_courier").encode())
     if not wait_until(lambda: get_log_bytes(cluster) > log_bytes, 10):
-        raise TriggerMissed(f"{HOLDER} has no new entry after 10 s")
+        if get_log_bytes(cluster) == log_bytes:
+            raise RuntimeError(f"{HOLDER} has no new entry after 10 s")
+        raise TriggerMissed(f"a truncation has hidden the new entry of {HOLDER}")
     time.sleep(0.1)
     for name in (HOLDER, "writer-1"):
         os.kill(nodes[name]["pid"], signal.SIGKILL)

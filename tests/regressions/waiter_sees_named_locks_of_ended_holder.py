@@ -24,7 +24,7 @@ QUERIES = ["SELECT true FROM jobs WHERE id = 1 FOR UPDATE NOWAIT",
            "SELECT pg_try_advisory_xact_lock(1)"]
 SETTINGS = "-c quorate.on_conflict=wait"
 # None closes the connection.
-ENDINGS = ["COMMIT", "ROLLBACK", "ROLLBACK TO start", None]
+ENDINGS = ["COMMIT"] * 10 + ["ROLLBACK", "ROLLBACK TO start", None]
 
 
 def fetch_last_result(session: psycopg.Connection, sql: str) -> object:

@@ -19,12 +19,19 @@ std::weak_ordering compare_by_type(const Call& call) {
 }
 
 template <auto kCompare>
+void add_equalities(Registry& registry, TypeId left, TypeId right) {
+  registry.add_operator("=", {left, right}, kBool,
+                        adapt([](const Call& call) { return kCompare(call) == 0; }));
+  registry.add_operator("<>", {left, right}, kBool,
+                        adapt([](const Call& call) { return kCompare(call) != 0; }));
+}
+
+template <auto kCompare>
 void add_comparisons(Registry& registry, TypeId left, TypeId right) {
+  add_equalities<kCompare>(registry, left, right);
   const auto add_operator = [&](std::string_view name, FunctionPointer implementation) {
     registry.add_operator(name, {left, right}, kBool, implementation);
   };
-  add_operator("=", adapt([](const Call& call) { return kCompare(call) == 0; }));
-  add_operator("<>", adapt([](const Call& call) { return kCompare(call) != 0; }));
   add_operator("<", adapt([](const Call& call) { return kCompare(call) < 0; }));
   add_operator("<=", adapt([](const Call& call) { return kCompare(call) <= 0; }));
   add_operator(">", adapt([](const Call& call) { return kCompare(call) > 0; }));
@@ -55,10 +62,14 @@ void register_comparison_operators(Registry& registry) {
   add_family(registry, {kFloat4, kFloat8});
   add_family(registry, {kText, kName});
   for (const TypeId type :
-       {kBool,     kNumeric, kBpchar, kChar, kBytea,     kUuid,        kOid,         kRegproc,
-        kXid8,     kLsn,     kDate,   kTime, kTimestamp, kTimestampTz, kInterval,    kJsonb,
-        kAnyArray, kAnyEnum, kRecord, kInet, kBit,       kVarbit,      kRegprocedure}) {
+       {kBool,  kNumeric,  kBpchar,  kChar,   kBytea,     kUuid,        kOid,
+        kXid8,  kLsn,      kDate,    kTime,   kTimestamp, kTimestampTz, kInterval,
+        kJsonb, kAnyArray, kAnyEnum, kRecord, kInet,      kBit,         kVarbit}) {
     add_family(registry, {type});
+  }
+  // These hold names, so the other comparisons convert them to OIDs.
+  for (const TypeId type : {kRegproc, kRegprocedure}) {
+    add_equalities<compare_by_type>(registry, type, type);
   }
 
   constexpr FunctionOptions kVariadic = {.is_strict = false, .is_variadic = true};

@@ -24,3 +24,10 @@ CREATE VIEW routines AS SELECT 'get_name(hubs)'::regprocedure AS routine;
 SET search_path = '';
 SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef;
 SELECT pg_get_viewdef('public.routines'::regclass) LIKE '%''public.get_name(public.hubs)''%';
+
+-- The order is that of the OIDs.
+RESET search_path;
+CREATE FUNCTION zz_earlier() RETURNS int LANGUAGE sql AS 'SELECT 1';
+CREATE FUNCTION aa_later() RETURNS int LANGUAGE sql AS 'SELECT 2';
+SELECT 'zz_earlier()'::regprocedure < 'aa_later()'::regprocedure,
+  'zz_earlier'::regproc >= 'aa_later'::regproc;
