@@ -18,7 +18,8 @@ As [for `regprocedure`](dump-loses-rows-with-regprocedure.md), the value holds t
 A name that is no unique user-defined routine stays as it is, because the system tables hold built-in functions in this type.
 
 Their text then depended on the session but still counted as immutable, so an index on it missed rows (another tester, `regprocedure_text_index_misses_rows.py`).
-That cast is now stable, as in PostgreSQL.
+That cast is now stable, as in PostgreSQL. That failed the restore of an older backup with such a generated column, so a restore omits the check
+(the same tester, `restore_rejects_old_regprocedure_expression.py`).
 A second reader found that `<` on these types compared names. It now compares OIDs (`routine_signatures.sql`).
 
 ## Cost

@@ -170,6 +170,11 @@ bool is_mutable_node(const plan::Expression& expression) {
   });
 }
 
+// A backup of an earlier release can have the text of a regproc or regprocedure.
+bool must_refuse_as_mutable(const StatementContext& context, const plan::Expression& expression) {
+  return !context.is_restoring() && contains_expression(expression, is_mutable_node);
+}
+
 // Returns whether PostgreSQL has operators between the two types, and so converts neither.
 bool have_common_operators(TypeId left, TypeId right) {
   const auto is_date_or_time = [](TypeId type) {
@@ -487,8 +492,7 @@ Result<void> analyze_index_expressions(StatementContext& context, const TableSch
   const auto analyze_sql = [&](std::string_view sql, Type type) -> Result<Type> {
     const plan::Expression expression =
         TRY(bind_stored_expression(sql, context, &table, type, kIndexClause));
-    // Earlier releases accepted the text of a regproc or regprocedure.
-    if (!context.is_restoring() && contains_expression(expression, is_mutable_node)) {
+    if (must_refuse_as_mutable(context, expression)) {
       return make_error(ErrorCode::kInvalidObjectDefinition,
                         "index expression {} calls a function that is not immutable", sql);
     }
@@ -509,9 +513,9 @@ Result<void> define_generation(StatementContext& context, TableSchema& table,
   ColumnSchema& column = table.columns[column_index];
   TRY(format_stored_expression(expression, context, &table, column.type.get_base_type(),
                                kGenerationClause));
-  if (contains_expression(TRY(bind_row_expression(expression, context, &table,
-                                                  column.type.get_base_type(), kGenerationClause)),
-                          is_mutable_node)) {
+  if (must_refuse_as_mutable(
+          context, TRY(bind_row_expression(expression, context, &table, column.type.get_base_type(),
+                                           kGenerationClause)))) {
     return make_error(ErrorCode::kInvalidObjectDefinition,
                       R"(the generation expression of column "{}" is not immutable)", column.name);
   }
