@@ -67,6 +67,16 @@ for the release, so the difference is an upper bound. It does not show whether t
 | `services`, closed loop | Commits/s | 12,957; 14,907; 14,422 | 10,385; 12,411; 9,327 |
 | `application`, closed loop | Commits/s | 13,356; 14,103; 14,349 | 13,675; 9,768; 11,377 |
 
+Commit `e1f19ed4` adds the snapshots of routines, the guards of waiting holders and the claims of large commits. No run waited over 7 s for the host's CPUs.
+The services figures are about those of `ee17a597`, so the later fixes cost that mix little.
+
+| Mix | | Release 0.4.0 | `e1f19ed4` |
+|---|---|---|---|
+| `services` at 8,000/s | p99 ms | 20; 20; 20 | 40; 39; 42 |
+| | Retries | 1,009; 1,009; 1,018 | 2,465; 2,381; 2,559 |
+| `services`, closed loop | Commits/s | 17,803; 18,240; 17,463 | 13,551; 14,079; 13,522 |
+| `application`, closed loop | Commits/s | 13,357; 14,816; 14,782 | 13,618; 13,809; 13,468 |
+
 The rest of this page describes the design of release 0.4.0. Only its moves of the snapshot remain.
 
 ## Problem
