@@ -14,9 +14,16 @@ From the code: `kOrderingTimeout` is a fixed 1 s, and `order_concurrent_writes` 
 
 ## Fix
 
-Open. Adding `ordered_table_ids_` to `TableFreezes::locked_table_ids` was built but not kept, because no run showed the starvation without it, also on the tester's build.
-A delay of 1.3 s to storage costs the writer its quorum, and so is no substitute for the large commit.
+`order_concurrent_writes` adds its tables to `TableFreezes::locked_table_ids`. A loss then leaves a `LostMigration`, and a late retry freezes them
+before its snapshot. A write waits for that freeze first, so the timeout of the ordering freeze does not start.
+
+The first attempt at this fix was dropped for lack of a test. A delay of 1.3 s to storage costs the writer its quorum. The tester's large commit can stall the
+writer's event loop for up to 3 s, so that the writer loses its epoch. That stall remains.
+
+## Cost
+
+Writes to the table wait for the whole late retry, also if the loss had another cause.
 
 ## Test
 
-None. In some runs, and in most on one core, the commit stalled the writer's event loop for up to 3 s. The writer lost its epoch, and refused the retry's connection.
+`TableFreezerTest.LateRetryCommitsAfterACommitHasOutlastedItsOrderingFreeze` delays each commit by 1.5 s.

@@ -21,8 +21,7 @@ wait for ordinary reads.
 
 ## Cost
 
-The role is part of the key, since a tester's application took the entry by a common `set_config` query (`unrelated_transaction_takes_migration_freeze.py`).
-An unrelated transaction of the same role and text still takes it. It then freezes the tables once, and the retry loses again. A retry on
+An [unrelated transaction with the same key](unrelated-transaction-takes-migration-freeze.md) takes the entry. It then freezes the tables once, and the retry loses again. A retry on
 another writer first has to lose there.
 
 ## Test

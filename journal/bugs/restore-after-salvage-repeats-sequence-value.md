@@ -14,8 +14,20 @@ In the restored cluster, `nextval` returns the id of a kept row, if no SQL conne
 
 ## Fix
 
-Open; no fix has been tried. The backup could carry the last salvage, or writers could advance the sequences when they start.
+If the cluster has had a forced restart, a backup first opens an SQL session, so it includes the advanced counters.
+
+This is open if no writer has accepted a connection from the salvage to the backup. The backup then prints a warning.
+
+| Option | Result |
+|---|---|
+| Refuse a backup without a writer | Rejected without code. Salvaged data can be the only copy |
+| Writers advance the sequences when they start | Rejected without code. It also needs a writer, and races with the backup |
+| The restore writes a marker page if the repository's `history_id` is not 0 | Not tried. It would close the gap, but needs a new reserved page, and each connection would read it |
+
+## Cost
+
+After any forced restart, a backup that reaches no writer starts at least 10 s later.
 
 ## Test
 
-`tests/known_issues/restore_after_salvage_repeats_sequence_value.py` is expected to fail.
+`tests/regressions/restore_after_salvage_repeats_sequence_value.py`. `tests/known_issues/salvage_backup_without_writer_repeats_sequence_value.py` is expected to fail.

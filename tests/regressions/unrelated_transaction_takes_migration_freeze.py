@@ -1,8 +1,9 @@
 """An application's transaction took the table freeze of a lost migration, and blocked writes.
 
 A table swap gets 40001, and its client disconnects for good. It began with the same set_config
-query as every transaction of the application. The next such transaction, which never uses the
-table, freezes it: an open insert gets 40001, and a new one waits for twice the migration's time.
+query as every transaction of the application, and as the same role. The next such transaction,
+which never uses the table, froze it: an open insert got 40001, and a new one waited for twice the
+migration's time.
 
 --control starts the application's transaction with another text.
 """
@@ -21,8 +22,6 @@ def reproduce_bug(options: argparse.Namespace) -> None:
     with start_cluster(options, "--writers", 1) as cluster:
         inserter, application, depot = (cluster.open_connection() for _ in range(3))
         inserter.execute("CREATE TABLE parcels (id int); CREATE TABLE notes (id int)")
-        inserter.execute("CREATE USER clerk; GRANT INSERT ON notes TO clerk")
-        application.execute("SET ROLE clerk")
         with cluster.open_connection() as migrator:
             migrator.execute("BEGIN")
             migrator.execute(PREAMBLE, ["admin"])

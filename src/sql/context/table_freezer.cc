@@ -38,10 +38,16 @@ TableFreezer::~TableFreezer() {
       });
 }
 
+// The transactions of an application can start with the same set_config or advisory lock query as a
+// migration. So the upper half of the hash is of the first statement with a snapshot, and the lower
+// half is of the first one that reads a table or writes.
 void TableFreezer::record_statement_text(std::string_view sql) {
-  // The transactions of an application can start with the same text as a migration.
-  if (!context_.transaction_state.execution.snapshot_catalog)
-    first_statement_hash_ = std::hash<std::string_view>()(sql) ^ context_.role_id;
+  const ExecutionState& execution = context_.transaction_state.execution;
+  if (execution.has_read_tables || execution.has_writing_statement) return;
+  const std::uint64_t hash =
+      static_cast<std::uint32_t>(std::hash<std::string_view>()(sql) ^ context_.role_id);
+  const std::uint64_t upper_half = execution.snapshot_catalog ? first_statement_hash_ >> 32U : hash;
+  first_statement_hash_ = (upper_half << 32U) | hash;
 }
 
 Result<void> TableFreezer::freeze_for_retry() {

@@ -218,6 +218,8 @@ class Proposer {
       return exclusive_trees_.contains(table->get_clustered_index().tree);
     });
     if (ordered_table_ids_.empty()) return {};
+    // If the commit outlasts kOrderingTimeout and loses, a late retry needs a longer freeze.
+    context_.freezes.locked_table_ids.insert(ordered_table_ids_.begin(), ordered_table_ids_.end());
     TRY(transaction_.confirm_skipping_reads());
     const std::string id = proposal_ids.emplace_back(generate_proposal_id(context_, manager));
     TRY(run_step([&] {

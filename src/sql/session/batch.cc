@@ -173,6 +173,7 @@ Result<void> Batch::execute_steps(std::size_t begin, std::size_t end) {
   for (std::size_t step_index = begin; step_index < end; ++step_index) {
     yield_before_step(step_index);
     start_statement_timer();
+    TRY(session_.transactions.prepare_late_retry());
     TRY(execute_step(step_index));
     if (session_.transactions.is_interactive()) {
       session_.context.runner->release_unused_turn(session_.context.get_shared_transaction());

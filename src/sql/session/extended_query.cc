@@ -271,6 +271,7 @@ class ExtendedQuery final : public Batch {
     const ParsedStatement& statement = portal->statement->get_parsed();
     if (!is_reexecuting()) {
       session_.activity.record_execution(*statement.get_source(), statement.get_source());
+      TRY(session_.transactions.prepare_late_retry());
     }
     if (!portal->tag) {
       if (!portal->plan && can_suspend_query(*portal, request)) {

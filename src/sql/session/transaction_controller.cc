@@ -470,6 +470,28 @@ Result<void> TransactionController::handle_new_lock() {
   return renew_snapshot(StatementKind::kAdvisoryLock);
 }
 
+Result<void> TransactionController::prepare_late_retry() {
+  const ExecutionState& execution = state_.execution;
+  if (!is_interactive() || execution.has_read_tables || execution.has_writing_statement ||
+      state_.status == TransactionStatus::kFailed) {
+    return {};
+  }
+  auto& freezes = context_.freezes.published;
+  auto earlier_freezes = std::exchange(freezes, {});
+  Result<void> result = context_.freezer.freeze_for_retry();
+  const bool has_new_freeze = !freezes.empty();
+  freezes.merge(earlier_freezes);
+  if (!result || !has_new_freeze) return result;
+  const auto get_change_count = [&] {
+    return execution.snapshot_catalog->get_shared_part().get_change_count();
+  };
+  const std::uint64_t old_change_count = get_change_count();
+  TRY(replace_snapshot(/*is_strong=*/false));
+  // A function such as to_regclass can have read the catalog of the old snapshot.
+  if (get_change_count() == old_change_count) return {};
+  return make_conflict_error("concurrent update of the catalog");
+}
+
 Result<void> TransactionController::replace_snapshot(bool is_strong) {
   TRY(portals_.buffer_running_portals());
   const std::shared_ptr<const Catalog> old_catalog = context_.get_catalog();

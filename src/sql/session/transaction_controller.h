@@ -108,6 +108,10 @@ class TransactionController {
   // commits of the previous holder, or else the transaction fails with kSerializationFailure.
   Result<void> handle_new_lock();
 
+  // Call between statements. If no earlier one has used a table, and the next one identifies the
+  // retry of a lost migration, freezes its tables and replaces the snapshot.
+  Result<void> prepare_late_retry();
+
   // See run_deferred_checks.
   Result<void> check_deferred_constraints(bool is_commit);
 

@@ -222,6 +222,60 @@ TEST_F(TableFreezerTest, LateRetryCommitsAndOtherStatementsDelayNoWrite) {
   expect_acknowledged_rows();
 }
 
+TEST_F(TableFreezerTest, CommonFirstQueryDelaysNoWriteAndLateRetryCommits) {
+  for (const std::string_view isolation : {"READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"}) {
+    for (const std::string_view query :
+         {"SELECT set_config('app.tenant', 'north', true)", "SELECT pg_advisory_xact_lock(1)"}) {
+      SCOPED_TRACE(fmt::format("{}: {}", isolation, query));
+      create_tables();
+      const auto begin_block = [&] {
+        migrator_->run_statements(fmt::format("BEGIN ISOLATION LEVEL {}", isolation));
+        migrator_->run_statements(query);
+        start_write();
+        ASSERT_FALSE(is_writing_);
+      };
+      for (const std::string_view response : {"ERROR 40001", "COMMIT"}) {
+        begin_block();
+        migrator_->run_statements("TABLE archive");
+        start_write();
+        ASSERT_FALSE(is_writing_);
+        migrator_->run_statements("COMMIT");
+
+        begin_block();
+        migrator_->run_statements(kCopyAndTruncate);
+        start_write();
+        ASSERT_THAT(migrator_->execute_query("COMMIT"), has_responses(response));
+        loop_.advance(1000ms);
+      }
+      expect_acknowledged_rows();
+    }
+  }
+}
+
+TEST_F(TableFreezerTest, LateRetryCommitsAfterACommitHasOutlastedItsOrderingFreeze) {
+  session_.run_statements("CREATE PUBLICATION warehouse FOR ALL TABLES");
+  bool is_delaying = false;
+  const auto delay_commit = [&] {
+    // The write calls this too.
+    if (std::exchange(is_delaying, true)) return;
+    start_write();
+    wait_for_write(1500ms);
+    is_delaying = false;
+  };
+  for (const std::string_view response : {"ERROR 40001", "COMMIT"}) {
+    migrator_->run_statements(
+        "BEGIN; ALTER TABLE inbox ADD depot int; INSERT INTO archive VALUES (0, 0)");
+    loop_.advance(2000ms);
+    writer_.before_commit = delay_commit;
+    EXPECT_THAT(migrator_->execute_query("COMMIT"), has_responses(response));
+    writer_.before_commit = nullptr;
+    ASSERT_TRUE(wait_for_write(100ms));
+    loop_.advance(1000ms);
+  }
+  EXPECT_THAT(session_.select_rows("SELECT sum(amount), count(depot) FROM inbox"),
+              has_responses(fmt::format("{}|0", acknowledged_count_)));
+}
+
 TEST_F(TableFreezerTest, RetryAfterFiveMinutesDelaysNoWrite) {
   lose_migration();
   loop_.advance(std::chrono::minutes(5));

@@ -1,25 +1,22 @@
-"""SCH8, OPS8: the restore of a backup taken just after a salvage repeats a kept sequence value.
-
-A salvage keeps a row with an id whose reservation is lost. Only the first SQL connection advances
-the sequences, and neither force-restart nor backup needs one. The restored cluster has no record of
-the salvage, and so never advances them. --control connects once before the backup.
-
-Depends on timing.
-"""
+"""Restores the backup of a salvage that has kept a row and lost the reservation of its id."""
 import argparse
 import os
 import shutil
 import signal
 import time
+from collections.abc import Callable
 
-from harness import BugFound, Cluster, TriggerMissed, run_reproduction, start_cluster, wait_until
+from harness import BugFound, Cluster, TriggerMissed, start_cluster, wait_until
 from support.node_control import start_named_nodes
 
 SURVIVOR = "storage-1"
 LOST_NODES = [f"storage-{number}" for number in range(2, 7)]
 
 
-def reproduce_bug(options: argparse.Namespace) -> None:
+def check_restored_sequence(
+    options: argparse.Namespace, prepare_backup: Callable[[Cluster], object]
+) -> None:
+    """Calls prepare_backup between the salvage, which starts no writer, and the backup."""
     with start_cluster(options, "--writers", 2, "--segments", 2) as cluster:
         first, second = cluster.open_connection(0), cluster.open_connection(1)
         first.execute("CREATE SEQUENCE ids")
@@ -43,9 +40,7 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         if not wait_until(lambda: not cluster.run_cli(
                 "cluster", "force-restart", "--accept-data-loss", check=False).returncode, 30):
             raise RuntimeError("force-restart has not succeeded after 30 s")
-        cluster.start_nodes()
-        if options.control:
-            cluster.open_connection().close()
+        prepare_backup(cluster)
         repository = options.scratch_directory / "repository"
         cluster.run_cli("backup", "--repository", repository)
 
@@ -62,6 +57,3 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         raise TriggerMissed(f"the salvage has not kept the id {invoice_id}")
     if next_id <= kept_id:
         raise BugFound(f"expected nextval above the kept id {kept_id}, actual {next_id}")
-
-
-run_reproduction(reproduce_bug)
