@@ -249,8 +249,8 @@ TEST_F(WaitingScheduleTest, GivesOnlyResultsOfPostgres) {
   EXPECT_GT(wait_count_, kScheduleCount / 4);
 }
 
-// These schedules also have disconnects, triggers, table locks and schema changes. The last two can
-// cause 40001, and wait less than in PostgreSQL, so the checker searches for the order.
+// These schedules also have disconnects, triggers, table locks and schema changes. Only the last
+// two may cause 40001, and wait less than in PostgreSQL, so the checker searches for the order.
 class WaitingScheduleSearchTest : public ClusterTest {
  protected:
   struct Client {
@@ -320,6 +320,7 @@ TEST_F(WaitingScheduleSearchTest, GivesOnlyResultsThatPostgresAllows) {
     Schedule schedule(random_);
     run_schedule(schedule);
     overlap_count += schedule.has_overlap() ? 1 : 0;
+    EXPECT_FALSE(schedule.has_conflict_without_table_lock()) << schedule.format_steps();
     const StepResult final_rows = execute_step(observer, Schedule::kFinalRead);
     EXPECT_TRUE(checker.is_allowed(schedule, final_rows))
         << schedule.format_steps() << testing::PrintToString(final_rows);

@@ -5,7 +5,6 @@
 #include <poll.h>
 
 #include <algorithm>
-#include <map>
 #include <span>
 #include <string_view>
 #include <utility>
@@ -111,6 +110,11 @@ std::string draw_statement(std::mt19937& random, std::span<const std::string_vie
   return fmt::format(fmt::runtime(text), invoice_id, key, random() % 1000);
 }
 
+bool has_added_check(const ScheduleStep& step) {
+  return step.sql.find("ADD CHECK") != std::string::npos && !step.is_undone &&
+         step.result.back() == "ALTER TABLE";
+}
+
 void execute_checked(const PostgresConnection& connection, const std::string& sql) {
   const StepResult result = execute_step(connection, sql);
   CHECK(!result.back().starts_with("ERROR"), "{}: {}", sql, result.back());
@@ -138,7 +142,6 @@ std::string Schedule::get_setup_sql() {
 Schedule::Schedule(std::mt19937& random) {
   // A second holder could block the first, which a test with one thread cannot wait for.
   const std::size_t holder_index = random() % (2 * kScheduleClientCount);
-  has_table_lock_ = holder_index < kScheduleClientCount;
   for (std::size_t index = 0; index < kScheduleClientCount; ++index) {
     steps_.at(index) = draw_transaction(random, /*may_lock_table=*/index == holder_index);
   }
@@ -164,7 +167,10 @@ std::vector<ScheduleStep> Schedule::draw_transaction(std::mt19937& random, bool 
       sql += draw_statement(random, kSchemaChanges);
       changes_schema_ = true;
     }
-    steps.push_back({.sql = sql, .follows_write = has_write, .is_undone = is_undone});
+    steps.push_back({.sql = sql,
+                     .locks_table = index == lock_index,
+                     .follows_write = has_write,
+                     .is_undone = is_undone});
     // A scan that calls a volatile routine keeps its snapshot as a write does.
     has_write |= !is_query || sql.find("read_counter()") != std::string::npos;
     if (is_undone && random() % 2 == 0) {
@@ -206,8 +212,16 @@ bool Schedule::end_step(std::size_t client_index, StepResult result) {
   std::vector<ScheduleStep>& steps = steps_.at(client_index);
   std::size_t& ended_step_count = ended_step_counts_.at(client_index);
   ScheduleStep& step = steps.at(ended_step_count);
-  // A new CHECK constraint reports a concurrent write that violates it like this.
-  const bool has_lost_constraint = step.sql == "COMMIT" && result.back() == "ERROR 23514";
+  step_descriptions_[step.send_index] = fmt::format(
+      "{}: {} -> {}\n", client_index, step.disconnects ? "disconnect" : step.sql, result);
+  has_table_lock_ |= step.locks_table && !result.back().starts_with("ERROR");
+  step.follows_table_lock = has_table_lock_;
+  has_conflict_without_table_lock_ |=
+      result.back() == "ERROR 40001" && !has_table_lock_ && !step.locks_table;
+  // The commit of a new CHECK constraint reports a concurrent write that violates it like this.
+  const bool has_lost_constraint =
+      step.sql == "COMMIT" && result.back() == "ERROR 23514" &&
+      std::ranges::any_of(std::span(steps).first(ended_step_count), has_added_check);
   if (result.back() == "ERROR 40001" || result.back() == "ERROR 40P01" || has_lost_constraint) {
     steps.clear();
     ended_step_count = 0;
@@ -219,7 +233,7 @@ bool Schedule::end_step(std::size_t client_index, StepResult result) {
   if (result.back() == "ERROR 25P02" || result.back() == "ROLLBACK") step.earlier_commits.reset();
   step.result = std::move(result);
   ++ended_step_count;
-  if (has_table_lock_ && ended_step_count == steps.size()) relax_undone_steps(client_index);
+  if (ended_step_count == steps.size()) relax_undone_steps(client_index);
   return true;
 }
 
@@ -230,7 +244,8 @@ void Schedule::relax_undone_steps(std::size_t client_index) {
   std::vector<ScheduleStep>& steps = steps_.at(client_index);
   for (std::size_t index = 1; index < steps.size(); ++index) {
     ScheduleStep& step = steps[index];
-    if (step.follows_write && (step.is_undone || !commits_[client_index]))
+    if (step.follows_table_lock && step.follows_write &&
+        (step.is_undone || !commits_[client_index]))
       step.earlier_commits &= steps[index - 1].earlier_commits;
   }
 }
@@ -246,15 +261,8 @@ bool Schedule::has_overlap() const {
 }
 
 std::string Schedule::format_steps() const {
-  std::map<std::size_t, std::string> lines;
-  for (std::size_t index = 0; index < kScheduleClientCount; ++index) {
-    for (const ScheduleStep& step : steps_.at(index)) {
-      lines[step.send_index] = fmt::format("{}: {} -> {}\n", index,
-                                           step.disconnects ? "disconnect" : step.sql, step.result);
-    }
-  }
   std::string text;
-  for (const auto& [send_index, line] : lines) {
+  for (const auto& [send_index, line] : step_descriptions_) {
     text += line;
   }
   return text;

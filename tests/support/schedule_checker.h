@@ -5,6 +5,7 @@
 
 #include <array>
 #include <bitset>
+#include <map>
 #include <random>
 #include <string>
 #include <vector>
@@ -25,11 +26,15 @@ struct ScheduleStep {
   bool disconnects = false;
   // False for a step that only releases locks, whose time no client can observe.
   bool has_effect = true;
+  // It is LOCK or a schema change.
+  bool locks_table = false;
   // An earlier step of its transaction writes or locks.
   bool follows_write = false;
   // A ROLLBACK TO follows, and undoes it.
   bool is_undone = false;
   StepResult result = {};
+  // A step with locks_table, of any client, had succeeded when it ended.
+  bool follows_table_lock = false;
   // The position among the sent steps of all clients.
   std::size_t send_index = 0;
   // The clients whose commits were acknowledged before it was sent.
@@ -62,6 +67,11 @@ class Schedule {
   }
   // Returns whether a transaction that counts has run between two steps of another one.
   [[nodiscard]] bool has_overlap() const;
+  // Returns whether a step without locks_table got 40001 before any step with it had succeeded.
+  [[nodiscard]] bool has_conflict_without_table_lock() const {
+    return has_conflict_without_table_lock_;
+  }
+  // Includes the transactions that do not count.
   [[nodiscard]] std::string format_steps() const;
 
  private:
@@ -72,7 +82,11 @@ class Schedule {
   std::array<std::size_t, kScheduleClientCount> ended_step_counts_{};
   std::bitset<kScheduleClientCount> commits_;
   std::size_t sent_step_count_ = 0;
+  // The ended steps, by send_index.
+  std::map<std::size_t, std::string> step_descriptions_;
+  // A step with locks_table has succeeded.
   bool has_table_lock_ = false;
+  bool has_conflict_without_table_lock_ = false;
   bool changes_schema_ = false;
 };
 

@@ -2,9 +2,24 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <array>
+#include <string_view>
+
 #include "runtime/fiber.h"
 
 namespace quorate::simulation {
+namespace {
+
+bool is_lock_or_schema_change(std::string_view sql) {
+  constexpr auto kCommands = std::to_array<std::string_view>(
+      {"LOCK ", "CREATE ", "ALTER ", "DROP ", "TRUNCATE ", "REINDEX "});
+  return !sql.starts_with("CREATE TEMP ") &&
+         std::ranges::any_of(kCommands,
+                             [&](std::string_view command) { return sql.starts_with(command); });
+}
+
+}  // namespace
 
 using enum SqlTransactionRecord::Outcome;
 
@@ -13,14 +28,15 @@ Result<void> SqlClient::run_transaction(absl::FunctionRef<Result<void>()> body, 
   history.transactions.push_back({.id = history.transactions.size(), .client_index = state.index});
   transaction_ = &history.transactions.back();
   is_interactive_ = random.draw_bool(0.4);
+  has_sent_lock_or_schema_change_ = false;
   Result<void> result = run_block(body, kind);
   is_in_block_ = false;
   if (result) return result;
   if (result.error()->code != ErrorCode::kOutcomeUnknown) transaction_->outcome = kNotCommitted;
-  // Under READ COMMITTED, it validates the reads that have followed a schema change.
+  // Under READ COMMITTED, it validates the reads that have followed LOCK or a schema change.
   const Result<Transcript> rollback = send_statements({"ROLLBACK"});
-  CHECK(rollback ||
-        (is_read_committed && rollback.error()->code == ErrorCode::kSerializationFailure));
+  CHECK(rollback || (is_read_committed && has_sent_lock_or_schema_change_ &&
+                     rollback.error()->code == ErrorCode::kSerializationFailure));
   return result;
 }
 
@@ -95,6 +111,7 @@ Result<Transcript> SqlClient::send_statements(const std::vector<std::string>& st
   sleep_fiber(random.draw_duration(10us, 3ms));
   const std::string text = fmt::to_string(fmt::join(statements, "; "));
   scheduler_.print_trace("client {} sends {}", state.index, text);
+  has_sent_lock_or_schema_change_ |= std::ranges::any_of(statements, is_lock_or_schema_change);
   std::vector<Request> requests;
   for (const std::string& sql : statements) {
     requests.insert(requests.end(), {ParseRequest{.sql = sql}, BindRequest{}, ExecuteRequest{}});

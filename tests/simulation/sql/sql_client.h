@@ -76,6 +76,8 @@ class SqlClient {
   SqlTransactionRecord* transaction_ = nullptr;
   bool is_in_block_ = false;
   bool is_interactive_ = false;
+  // Since the start of the last block.
+  bool has_sent_lock_or_schema_change_ = false;
   std::vector<std::string> unsent_writes_;
 };
 
