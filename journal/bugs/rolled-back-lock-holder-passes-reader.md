@@ -33,4 +33,4 @@ Such a rollback takes one more round trip, and can get `40001`. After a schema c
 ## Test
 
 The script, in `tests/regressions`.
-The simulator's client required that every `ROLLBACK` succeeds, and now accepts `40001` under `READ COMMITTED`.
+The simulator's client required that every `ROLLBACK` succeeds, and now accepts `40001` under `READ COMMITTED` if the block has sent `LOCK` or a schema change.
