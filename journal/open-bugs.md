@@ -1,6 +1,6 @@
 # Open bugs
 
-Independent model testers found the bugs of these scripts in `tests/known_issues`. Each script's docstring has the symptom and the trigger, and
+Independent model testers, the developers and the seeded schedules found the bugs of these scripts in `tests/known_issues`. Each script's docstring has the symptom and the trigger, and
 the [known issues](../README.md#known-issues) group them in the same way. No fix has been attempted, unless a file in [`bugs/`](bugs) names the script.
 
 - `move_node_on_partitioned_node.py`, `force_restart_on_both_sides.py`, `removed_nodes_revive_old_membership.py`
@@ -10,17 +10,20 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `upgrade_keeps_faulty_definitions.py`
 - `upgraded_partial_index_fails_on_conflict.py`
 - `disconnected_lock_holder_passes_reader.py`
+- `undone_alter_passes_open_reader.py`, `check_after_volatile_query_misses_commit.py`
 - `read_committed_readers_see_opposite_orders.py`
 - `pooled_iso_client_inherits_date_order.py`, `pooled_startup_mdy_counts_as_choice.py`
 - `computed_sequence_block_overlaps_other_range.py`
-- `restore_after_salvage_repeats_sequence_value.py`
+- `salvage_backup_without_writer_repeats_sequence_value.py`
 - `polling_without_sleep_never_ends.py`
 - `log_catch_up_uses_disk_reserve.py`
+- `retry_reservation_deadlocks_with_lock_holder.py`
 - `simultaneous_serial_inserts_stall_with_small_cache.py`
 - `discarded_disk_excludes_nodes.py`
 - `salvage_cannot_combine_memberships.py`
 - `large_copy_with_random_keys_blocks_inserts.py`
 - `retry_loses_during_long_lock_wait.py`
+- `unrelated_insert_fails_waiting_cursor.py`
 - `nowait_of_changed_rows_starves.py`, `new_job_fails_protected_search.py`, `queue_workers_stall_on_shared_counter.py`
 - `polling_routine_under_scan_gets_conflict.py`
 - `large_update_blocks_short_writes.py`

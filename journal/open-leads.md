@@ -87,11 +87,11 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
   No session of the schedule has locked or altered a table. `report` was dropped and created before the schedule began. The cause is unknown.
 - **A query after an undone `ALTER TABLE` passes an open reader** (`ReadCommittedScheduleTest`, seed 33). A reads `report` and `counter`. C commits an update of `counter`.
   B alters `report` in a savepoint, A updates `line`, and B rolls back to the savepoint. B sees C's update and misses A's, and rolls back. A commits, and nobody gets `40001`.
-  In PostgreSQL, B waits for A and sees its update. Commit `58f53114` ended the validation of such a rollback, and is the suspected cause.
+  In PostgreSQL, B waits for A and sees its update. Commit `58f53114` ended the validation of such a rollback. The script is `undone_alter_passes_open_reader.py`.
 - **A query that calls a volatile routine counts as a write**, also if the routine only reads. The checker [exempts](decisions/read-committed.md#schedules-of-three-sessions) the rolled-back statements after it.
   Otherwise seeds 17, 18, 24, 39, 42, 57, 62 and 68 of `ReadCommittedScheduleTest` fail. In seed 68, A runs `SELECT id, read_counter() FROM report`, and B commits `TRUNCATE report`.
   A's next query gets `22012` and not `40001`, although PostgreSQL makes B wait for A. In seed 57, A runs the same query, and C commits `cents = 873`.
-  A's `ADD CHECK (cents < 500)` then succeeds, and A rolls back. PostgreSQL gives `23514`.
+  A's `ADD CHECK (cents < 500)` then succeeds, and A rolls back. PostgreSQL gives `23514` (`check_after_volatile_query_misses_commit.py`).
 
 ## From reading the code
 

@@ -19,6 +19,7 @@ A transaction gets `40001`, or is re-executed, if another session has reposition
 and its own earlier values. The snapshot's counter is read only for a range of a generation that is new to the session.
 
 The first version applied only after the use of a table. Another tester showed that the `nextval` can precede it (`early_nextval_collides_with_old_snapshot.py`).
+The second failed even a single `SELECT nextval` (a third tester, `sequence_reset_fails_single_nextval.py`), so it now omits a transaction in which no table can follow at that snapshot.
 
 ## Cost
 
@@ -26,4 +27,4 @@ An insert beside a `setval(s, max(id))` that moves back into unused reserved val
 
 ## Test
 
-The three scripts, in `tests/regressions`. They fail without the fix.
+The four scripts, in `tests/regressions`. They fail without the fix.

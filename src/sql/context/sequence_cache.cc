@@ -116,7 +116,14 @@ Result<bool> repeats_visible_value(SessionContext& context, const SequenceSchema
                                    std::optional<std::int64_t> own_value,
                                    const std::optional<SequenceCounter>& known_counter) {
   const ExecutionState& execution = context.transaction_state.execution;
-  if (execution.snapshot_catalog == nullptr) return false;
+  const TransactionState& state = context.transaction_state;
+  // Under READ COMMITTED, a later statement has another snapshot.
+  const bool may_use_table_later =
+      context.is_one_shot() || context.statement->caller != nullptr ||
+      ((state.status != TransactionStatus::kIdle || state.has_other_statement) &&
+       context.settings.get_isolation() != IsolationLevel::kReadCommitted);
+  if (execution.snapshot_catalog == nullptr || !(execution.has_read_tables || may_use_table_later))
+    return false;
   const std::optional<SequenceParameters> old_parameters =
       find_sequence_parameters(*execution.snapshot_catalog, sequence.id);
   if (!old_parameters) return false;

@@ -518,7 +518,8 @@ Result<void> TransactionController::confirm_result(const Plan* plan, bool is_row
 }
 
 Failure TransactionController::confirm_failure(Error failure) {
-  if (is_interactive() && state_.execution.has_writing_statement && is_data_error(failure->code)) {
+  if (is_interactive() && state_.execution.has_writing_statement && is_data_error(failure->code) &&
+      failure->code != ErrorCode::kDeadlockDetected) {
     Result<void> confirmation =
         is_name_error(failure->code) ? context_.record_catalog_read() : Result<void>();
     if (confirmation) confirmation = interactive_transaction_->confirm_statement();
