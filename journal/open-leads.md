@@ -74,6 +74,13 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 -
 - With waiting, a one-shot `UPDATE` skips values of a `CYCLE` sequence. Senders of notifications that take 1.2 s run serially.
 - Of two concurrent `force-restart` commands, one can wait 60 s. `cluster verify` took over 100 s on 4,096 nearly empty segments.
+- `pg_type.typinput > '-'::regproc` gives `42883`, because built-in functions have no OID. So does a row argument beside an `anyelement` parameter.
+- A second `LOCK` gets `40001` if a partition was added below a table that the first locked with `ONLY`.
+- With waiting, the first `FETCH` of a cursor whose condition updates a counter gets `40001` if another session has updated that counter since `DECLARE`.
+- With waiting, an autocommit function with 300,000 reads becomes a large transaction, and gets `40001`. `BEGIN; NOTIFY; SET TRANSACTION` gives `25001`.
+- A logical restore can attach another one of several identical foreign keys of a partition.
+- PostgreSQL's dumps with `'{...}'::domain[]` in an index or generated column, or `'(...)'::table` in a default, do not load. PostgreSQL rejects the dump of an identity sequence that is wider than its column.
+- `CHECK (a || b <> '{1.26}')` ignores the scale of the arrays' domain. The upgrade changes a default `'{3}'` of an array of an interval domain.
 - With `extra_float_digits <= 0`, a stored composite literal that also has a time field keeps its float rounded.
 - With two publications of different partition roots, a `TRUNCATE` of a middle table was once sent where PostgreSQL sends nothing.
 - With 2,000 partitions, `pg_dump -s` took 15 s and `TRUNCATE` 5 s on a busy machine.
