@@ -34,6 +34,5 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `sender_without_retries_gets_conflict.py`
 - `shared_lock_of_other_row_fails_clock_reader.py`
 - `cascade_trigger_runs_as_calling_role.py`
-- `added_column_breaks_detached_row_conversion.py`
 - `psycopg_conflict_has_no_sqlstate.py`
 - `small_client_differences.py`

@@ -26,12 +26,9 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 
 | Area | Observation |
 |---|---|
-| Queries | `UPDATE ... SET pos = pos - 1` gets `23505`, depending on the scan order |
-| Queries | `ON CONFLICT (coalesce(a, 0))` got `42P10` once. Seven variants did not reproduce it |
 | Clients | psycopg got `26000` with pipelines and timeouts of 2 to 10 ms. |
-| Clients | A writer once lost all its connections without exiting. Any role can set `temp_file_limit` |
+| Clients | A writer once lost all its connections without exiting. |
 | Clients | Under pauses, 4 of about 4,200 connections to a host list were reset instead of passed on |
-| Clients | A second `DISCARD ALL` in one pipeline gets `25001`. An idle timeout that an aborted block has set still applies |
 | Schema | One insert got `23505` beside `RESTART WITH nextval + 1`, and not again in 1,500 restarts. Rotations of a small table on new connections needed over 100 attempts |
 | Backups | `--verify-only` once disagreed with a restore after two clock steps. Twelve later restores agreed |
 | Locks | With replay, a lock holder's `COMMIT` stalled for 1 to 3 s. `SELECT pg_advisory_xact_lock(id) FROM t` stalled for 3 to 7 s |
@@ -43,12 +40,10 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 | Speed | Contended one-shot transactions with a `CACHE 1` sequence make 380 commits/s, against 2,240 at `9e4685c`. Single TPC-C transactions took 2 to 7 s on a busy machine |
 | Speed | A large one-shot upsert took 26 s, and 70 s beside schema changes. Under faults, two other requests took 30 s |
 | Dumps | `pg_dump` of a cluster that was upgraded from 0.1.0 omits its `lc_ctype` of `C` |
-| Queries | A view's columns omit their collation in the catalog |
 | Speed | A writer that pauses for 1.5 s every 5.5 s, beside schema changes, stalled hot rows for 7 s |
 | Locks | With 5 ms between zones and two replicas cut off, large `SERIALIZABLE` transactions lost 6 to 10 times |
 | TLS | `add-node` refuses the `ca.key` of the second certificate in a `ca.crt` |
 | Storage | A paused node logged `lack committed versions` without a disk fault |
-| Schema | As in PostgreSQL, `ON UPDATE CASCADE` into a narrower column commits an orphan if rounding keeps the child's key |
 | Schema | Under overlapping faults and with 1 MiB caches, one schema change got no answer for 40 s |
 | Upgrades | One invalid view of 0.1.0 makes `pg_dump` fail. A `regnamespace` literal that names a dropped schema ends `verify --tables` |
 | Clients | psql's `\da`, `\do`, `\dd`, `\dc`, `\dF` and `\sf`, JDBC's `getFunctions`, and `pg_dump -n '*'` fail with errors |
@@ -56,7 +51,7 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 | Sequences | `setval(s, greatest(currval(s), max(id)))` can get `0A000` |
 | Backups | If `ALTER DOMAIN` makes a view's composite literal or a cast in a `CHECK` invalid, a logical restore loads every row but reports that statement |
 | Portals | `FETCH` from a bound but unexecuted `RETURNING` portal is described as `NoData`, or gets `0A000` |
-| Temporary tables | `TRUNCATE` and `DISCARD TEMP` succeed with a pending deferred foreign key check, where PostgreSQL gives `55006`. Updating 100,000 rows 100 times in one transaction gets `53200` |
+| Temporary tables | `DISCARD TEMP` succeeds with a pending deferred foreign key check, where PostgreSQL gives `55006`. Updating 100,000 rows 100 times in one transaction gets `53200` |
 | Temporary tables | With 2,000 of them, `SELECT 1` takes 4 to 11 ms. With any, a cursor that calls a function can get `0A000` after a write |
 | Locks | One of 9,300 waiting transactions got `40001` without a fault. A `LOCK TABLE` that `ROLLBACK TO` has undone can still fail the commit |
 | Speed | Beside bulk loads, deletes, index builds and faults, 2% of short inserts with a serial key got `40001`, and five took 20 s |
@@ -74,14 +69,12 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 -
 - With waiting, a one-shot `UPDATE` skips values of a `CYCLE` sequence. Senders of notifications that take 1.2 s run serially.
 - Of two concurrent `force-restart` commands, one can wait 60 s. `cluster verify` took over 100 s on 4,096 nearly empty segments.
-- `pg_type.typinput > '-'::regproc` gives `42883`, because built-in functions have no OID. So does a row argument beside an `anyelement` parameter.
 - A second `LOCK` gets `40001` if a partition was added below a table that the first locked with `ONLY`.
 - With waiting, the first `FETCH` of a cursor whose condition updates a counter gets `40001` if another session has updated that counter since `DECLARE`.
 - With waiting, an autocommit function with 300,000 reads becomes a large transaction, and gets `40001`. `BEGIN; NOTIFY; SET TRANSACTION` gives `25001`.
 - A logical restore can attach another one of several identical foreign keys of a partition.
 - PostgreSQL's dumps with `'{...}'::domain[]` in an index or generated column, or `'(...)'::table` in a default, do not load. PostgreSQL rejects the dump of an identity sequence that is wider than its column.
 - `CHECK (a || b <> '{1.26}')` ignores the scale of the arrays' domain. The upgrade changes a default `'{3}'` of an array of an interval domain.
-- With `extra_float_digits <= 0`, a stored composite literal that also has a time field keeps its float rounded.
 - With two publications of different partition roots, a `TRUNCATE` of a middle table was once sent where PostgreSQL sends nothing.
 - With 2,000 partitions, `pg_dump -s` took 15 s and `TRUNCATE` 5 s on a busy machine.
 

@@ -21,6 +21,7 @@ Their text then depended on the session but still counted as immutable, so an in
 That cast is now stable, as in PostgreSQL. That failed the restore of an older backup with such a generated column, so a restore omits the check
 (the same tester, `restore_rejects_old_regprocedure_expression.py`).
 A second reader found that `<` on these types compared names. It now compares OIDs (`routine_signatures.sql`).
+That made `typinput > '-'::regproc` fail with `42883`, so `array_in`, the only built-in function that a system table names, has PostgreSQL's OID.
 
 ## Cost
 

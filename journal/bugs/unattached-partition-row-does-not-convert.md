@@ -19,10 +19,13 @@ Stored SQL is bound again at each use, and the conversion existed only for an at
 In stored SQL, a restore and a dump, the row of a table also converts to that of a partitioned table with the same
 columns, if only one routine then matches.
 
+`ADD COLUMN` on the detached table then broke its trigger (a second reader, `added_column_breaks_detached_row_conversion.py`). The
+partitioned table's columns now only have to be the first ones, and the conversion omits the others. A routine for all columns wins over such a match.
+
 ## Cost
 
-PostgreSQL still rejects that dump. Such a trigger fails once the detached table has other columns.
+PostgreSQL still rejects that dump. Such a trigger fails once a common column is dropped, renamed or retyped, or the partitioned table gets another one.
 
 ## Test
 
-Those scripts, in `tests/regressions`.
+Those scripts, in `tests/regressions`, and `tests/sql/scripts/detached_partition_rows.sql`.

@@ -30,15 +30,27 @@ Result<Value> get_field(const Call& call) {
   return record.get_fields()[index];
 }
 
-// A partition has the columns of its partitioned table, in the same order.
-Result<Value> convert_partition_row(const Call& call) {
+// Returns the first field_count fields of the argument of call, as a record of its result type.
+Result<Value> convert_leading_fields(const Call& call, std::size_t field_count) {
   const RecordView record(call.arguments[0]);
-  std::vector<TypeId> field_types(record.get_fields().size());
+  if (field_count > record.get_fields().size()) return make_changed_record_error();
+  std::vector<TypeId> field_types(field_count);
   for (std::size_t index = 0; index < field_types.size(); ++index) {
     field_types[index] = record.get_field_type(index);
   }
-  return make_record(call.signature.result_type.id, field_types, record.get_fields(),
-                     record.get_names());
+  return make_record(call.signature.result_type.id, field_types,
+                     record.get_fields().first(field_count), record.get_names());
+}
+
+// A partition has the columns of its partitioned table, in the same order.
+Result<Value> convert_partition_row(const Call& call) {
+  return convert_leading_fields(call, RecordView(call.arguments[0]).get_fields().size());
+}
+
+// Omits the columns that were added to a partition after its detachment.
+Result<Value> convert_extended_row(const Call& call) {
+  return convert_leading_fields(
+      call, TRY(call.context.object_names->list_fields(call.signature.result_type.id)).size());
 }
 
 template <bool kIsNull>
@@ -61,7 +73,7 @@ Expression make_record_call(std::string name, Function function,
 }
 
 // A stored definition can convert the row of a partition that has since been detached, or that a
-// dump has not attached yet.
+// dump has not attached yet. A detached one can have further columns.
 bool is_unattached_partition(const StatementContext& context, TypeId source, TypeId target) {
   if (!is_composite_type(source) || !is_composite_type(target) || source == target ||
       !(context.is_binding_stored_sql || context.is_restoring() || context.is_loading_dump())) {
@@ -73,7 +85,8 @@ bool is_unattached_partition(const StatementContext& context, TypeId source, Typ
     return left.name == right.name && left.type == right.type;
   };
   return table != nullptr && parent != nullptr && parent->partitioning &&
-         std::ranges::equal(table->columns, parent->columns, is_same_column);
+         std::ranges::mismatch(table->columns, parent->columns, is_same_column).in2 ==
+             parent->columns.end();
 }
 
 bool is_constructor(const Expression& expression) {
@@ -205,13 +218,23 @@ bool can_convert_fields(const StatementState& state, const Expression& expressio
          is_constructor(expression);
 }
 
+bool has_added_fields(const StatementState& state, TypeId source, TypeId target) {
+  const auto count_columns = [&](TypeId type) {
+    return get_object_columns(*state.context.catalog->find_type_object(type)).size();
+  };
+  return is_unattached_partition(state.context, source, target) &&
+         count_columns(source) > count_columns(target);
+}
+
 Result<Expression> convert_fields(StatementState& state, Expression record, TypeId target,
                                   CastContext cast_context) {
   if (record.type.id != TypeId::kRecord) {
+    const FunctionPointer conversion = has_added_fields(state, record.type.id, target)
+                                           ? convert_extended_row
+                                           : convert_partition_row;
     std::vector<Expression> arguments;
     arguments.push_back(std::move(record));
-    return make_record_call("", {{.result_type = {target}}, convert_partition_row},
-                            std::move(arguments));
+    return make_record_call("", {{.result_type = {target}}, conversion}, std::move(arguments));
   }
   std::vector<RecordField> fields = TRY(resolve_fields(state, {target}));
   const std::span<Expression> values = std::span(record.operands).subspan(1);

@@ -29,6 +29,8 @@ Type make_record_type(StatementState& state, std::vector<RecordField> fields);
 // the row of a partition of target.
 [[nodiscard]] bool can_convert_fields(const StatementState& state, const Expression& expression,
                                       TypeId target);
+// Returns whether the row type source converts to target only without its last fields.
+[[nodiscard]] bool has_added_fields(const StatementState& state, TypeId source, TypeId target);
 // Requires can_convert_fields.
 Result<Expression> convert_fields(StatementState& state, Expression record, TypeId target,
                                   CastContext cast_context);

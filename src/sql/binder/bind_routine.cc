@@ -181,6 +181,17 @@ std::optional<std::vector<TypeId>> find_built_in_overload(const Catalog& catalog
   return std::nullopt;
 }
 
+// Returns the types of arguments, after each row is converted to the type of its parameter.
+std::vector<TypeId> list_converted_types(const StatementState& state, const Candidate& candidate,
+                                         std::span<const Expression> arguments) {
+  std::vector<TypeId> types = get_type_ids(arguments);
+  for (std::size_t index = 0; index < arguments.size(); ++index) {
+    const TypeId target = candidate.overload.parameter_types[index];
+    if (can_convert_fields(state, arguments[index], target)) types[index] = target;
+  }
+  return types;
+}
+
 // Like an untyped literal, an anonymous record can be converted to the type of its parameter.
 // The row of a partition converts to that of each table above it.
 Result<Candidate> select_converting_candidate(const StatementState& state,
@@ -206,15 +217,17 @@ Result<Candidate> select_converting_candidate(const StatementState& state,
   for (const RoutineSchema* const& routine : routines) {
     const std::optional<Candidate> match = match_parameters(*routine, call, arguments.size());
     if (!match) continue;
-    for (std::size_t index = 0; index < arguments.size(); ++index) {
-      const TypeId target = match->overload.parameter_types[index];
-      types[index] =
-          can_convert_fields(state, arguments[index], target) ? target : arguments[index].type.id;
-    }
-    if (const Result<Candidate> candidate =
-            select_candidate(state, call, {&routine, 1}, arguments, types))
+    if (const Result<Candidate> candidate = select_candidate(
+            state, call, {&routine, 1}, arguments, list_converted_types(state, *match, arguments)))
       candidates.push_back(*candidate);
   }
+  const auto omits_fields = [&](const Candidate& candidate) {
+    return !std::ranges::equal(arguments, candidate.overload.parameter_types,
+                               [&](const Expression& argument, TypeId type) {
+                                 return !has_added_fields(state, argument.type.id, type);
+                               });
+  };
+  if (candidates.size() > 1) std::erase_if(candidates, omits_fields);
   return candidates.size() == 1 ? candidates.front() : original;
 }
 
@@ -359,7 +372,7 @@ std::vector<RecordField> list_output_fields(const RoutineSchema& routine, const 
 Result<Expression> make_routine_call(StatementState& state, const Candidate& candidate,
                                      std::vector<Expression>& arguments) {
   const RoutineSchema& routine = *candidate.routine;
-  const std::vector<TypeId> types = get_type_ids(arguments);
+  const std::vector<TypeId> types = list_converted_types(state, candidate, arguments);
   // Only a polymorphic parameter gets the domain of another argument.
   std::vector<TypeId> polymorphic_types;
   for (const TypeId type : candidate.overload.parameter_types) {

@@ -133,6 +133,14 @@ Result<std::string> format_with_own_offset(StatementContext& context, std::strin
                      seconds / 3600, seconds / 60 % 60, seconds % 60);
 }
 
+// Returns the text of value for stored SQL, which the session's extra_float_digits must not round.
+std::string format_stored_literal(StatementContext& context, TypeId type, const Value& value) {
+  const StoredSqlScope scope(context);
+  EvaluationContext evaluation = context.evaluation;
+  evaluation.extra_float_digits = 1;
+  return format_value(type, value, evaluation);
+}
+
 Result<void> trace_literal(StatementState& state, int position, const Value& text, Type type,
                            const Value& value, bool depends_on_session) {
   if (state.trace == nullptr || value.is_null()) return {};
@@ -159,10 +167,8 @@ Result<void> trace_literal(StatementState& state, int position, const Value& tex
   const bool is_name_array =
       is_array_type(type.id) && state.trace->named_objects.size() > object_count;
   // The stored cast is to the base type, which reads the elements of an array without their typmod.
-  if (depends_on_session || depends_on_search_path || is_name_array || type.is_domain()) {
-    const StoredSqlScope scope(state.context);
-    literal.absolute_text = format_value(type.id, value, state.context.evaluation);
-  }
+  if (depends_on_session || depends_on_search_path || is_name_array || type.is_domain())
+    literal.absolute_text = format_stored_literal(state.context, type.id, value);
   return {};
 }
 
@@ -319,9 +325,8 @@ Result<void> read_as_domain(StatementState& state, Expression& value, Type domai
   const auto* constant = value.get_if<plan::Constant>();
   if (constant != nullptr && state.trace != nullptr && state.get_view() == nullptr &&
       domain.id != TypeId::kInterval && state.trace->literals.contains(value.position)) {
-    const StoredSqlScope scope(state.context);
     state.trace->literals[value.position].absolute_text =
-        format_value(domain.id, constant->value, state.context.evaluation);
+        format_stored_literal(state.context, domain.id, constant->value);
   }
   return {};
 }

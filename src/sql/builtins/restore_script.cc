@@ -381,8 +381,9 @@ class ScriptBuilder {
     }
     std::string_view encoding = *column.initial_value;
     const Value value = TRY(read_stored(column.type, encoding));
-    add_step(fmt::format("{} DEFAULT {}", addition,
-                         quote_literal(format_value(column.type.id, value, context_.evaluation))));
+    const std::string text =
+        format_value(column.type.id, value, make_portable_formats(context_.evaluation));
+    add_step(fmt::format("{} DEFAULT {}", addition, quote_literal(text)));
     const std::string change = format_alteration(table, "ALTER " + quote_identifier(column.name));
     add_step(change + " DROP DEFAULT");
     if (!identity.empty()) add_step(fmt::format("{} ADD{}", change, identity));

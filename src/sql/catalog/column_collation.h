@@ -1,6 +1,6 @@
 #pragma once
 
-// A column with COLLATE "C" has an option in its table. Any other has the database's collation.
+// A column with COLLATE "C" has an option in its relation. Any other has the database's collation.
 
 #include <fmt/format.h>
 

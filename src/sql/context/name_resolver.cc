@@ -14,10 +14,16 @@
 namespace quorate {
 namespace {
 
+// The only built-in function that a system table names, with its OID in PostgreSQL.
+constexpr std::uint32_t kArrayInputOid = 750;
+constexpr std::string_view kArrayInputName = "array_in";
+constexpr std::string_view kArrayInputSignature = "array_in(cstring,oid,integer)";
+
 // text is an OID, a name or a signature.
 Result<std::uint32_t> resolve_routine_text(const StatementContext& context, std::string_view text) {
   std::uint32_t oid = 0;
   if (text == "-" || absl::SimpleAtoi(std::string(text), &oid)) return oid;
+  if (text == kArrayInputSignature) return kArrayInputOid;
   const std::vector<ast::Statement> statements =
       TRY(parse_statements(fmt::format("COMMENT ON ROUTINE {} IS NULL", text)));
   if (statements.size() != 1)
@@ -26,6 +32,7 @@ Result<std::uint32_t> resolve_routine_text(const StatementContext& context, std:
       std::get<ast::DdlStatement>(std::get<ast::UtilityStatement>(statements.front().body).body);
   const ast::RoutineName& name = std::get<ast::AlterRoutine>(statement.body).name;
   const Result<const RoutineSchema*> routine = resolve_routine(context, name);
+  if (!routine && text == kArrayInputName) return kArrayInputOid;
   if (routine || !is_built_in_function_name(name.name.name)) return TRY(routine)->id;
   return make_error(ErrorCode::kFeatureNotSupported, "the built-in function {} has no OID", text);
 }
@@ -50,6 +57,8 @@ Result<std::uint32_t> CatalogNameResolver::resolve_oid(TypeId type, std::string_
 
 std::optional<std::string> CatalogNameResolver::find_name(TypeId type, std::uint32_t oid) {
   if (type == TypeId::kRegproc || type == TypeId::kRegprocedure) {
+    if (oid == kArrayInputOid)
+      return std::string(type == TypeId::kRegproc ? kArrayInputName : kArrayInputSignature);
     const auto* routine = context_.catalog->find_object<RoutineSchema>(oid);
     if (routine == nullptr) return std::nullopt;
     const RoutineFormatter formatter(context_, /*is_qualified=*/false);

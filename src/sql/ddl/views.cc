@@ -5,7 +5,9 @@
 #include <set>
 
 #include "sql/binder/binder.h"
+#include "sql/binder/collation.h"
 #include "sql/binder/view_upgrade.h"
+#include "sql/catalog/column_collation.h"
 #include "sql/catalog/object_names.h"
 #include "sql/ddl/row_type_uses.h"
 #include "sql/ddl/stored_expression.h"
@@ -158,6 +160,17 @@ Result<void> check_grouped_dependents(CatalogEditor& editor, ObjectId view_id) {
   return {};
 }
 
+// For the system tables and LIKE. A query derives the collations from the view's SQL.
+Result<void> store_collations(CatalogEditor& editor, const ViewSchema& view, const Plan& plan) {
+  for (std::size_t index = 0; index < view.columns.size(); ++index) {
+    const bool is_c_collation =
+        binder::derive_column_collation(plan.query.outputs[index]) == plan::Collation::kC;
+    TRY(editor.set_option({view.id}, get_collation_option_name(view.columns[index]),
+                          is_c_collation ? std::optional<std::string>("C") : std::nullopt));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<BindingTrace> trace_view(StatementContext& context, const ViewSchema& view) {
@@ -259,10 +272,10 @@ Result<void> create_view(CatalogEditor& editor, const ast::CreateView& statement
   } else {
     return make_error(ErrorCode::kWrongObjectType, R"("{}" is not a view)", view.name);
   }
-  const ObjectId view_id = view.id;
-  TRY(editor.put_object(std::move(view)));
+  TRY(editor.put_object(view));
+  TRY(store_collations(editor, view, plan));
   if (!existing) return {};
-  return check_grouped_dependents(editor, view_id);
+  return check_grouped_dependents(editor, view.id);
 }
 
 Result<std::vector<ColumnSchema>> make_result_columns(const Plan& plan,

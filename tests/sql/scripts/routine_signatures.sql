@@ -31,3 +31,8 @@ CREATE FUNCTION zz_earlier() RETURNS int LANGUAGE sql AS 'SELECT 1';
 CREATE FUNCTION aa_later() RETURNS int LANGUAGE sql AS 'SELECT 2';
 SELECT 'zz_earlier()'::regprocedure < 'aa_later()'::regprocedure,
   'zz_earlier'::regproc >= 'aa_later'::regproc;
+
+-- array_in is the only built-in function with an OID.
+SELECT typinput > '-'::regproc, typinput::oid, typinput::oid::regproc::text, typinput <> 0,
+  typinput::oid::regprocedure::text FROM pg_type WHERE oid = 1007;
+SELECT 'array_in(cstring, oid, int)'::regprocedure::oid, 'pg_catalog.array_in'::regproc::oid;

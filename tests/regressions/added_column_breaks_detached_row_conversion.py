@@ -27,10 +27,7 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         connection.execute(SCHEMA)
         connection.execute("ALTER TABLE scans DETACH PARTITION north_scans")
         if not options.control:
-            try:
-                connection.execute("ALTER TABLE north_scans ADD COLUMN weight int")
-            except psycopg.errors.FeatureNotSupported:
-                return  # A refusal keeps the trigger valid.
+            connection.execute("ALTER TABLE north_scans ADD COLUMN weight int")
         try:
             connection.execute("INSERT INTO north_scans VALUES (1, NULL)")
         except psycopg.errors.UndefinedFunction as error:
