@@ -10,7 +10,6 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `upgrade_keeps_faulty_definitions.py`
 - `upgraded_partial_index_fails_on_conflict.py`
 - `disconnected_lock_holder_passes_reader.py`
-- `undone_alter_passes_open_reader.py`, `check_after_volatile_query_misses_commit.py`
 - `read_committed_readers_see_opposite_orders.py`
 - `pooled_iso_client_inherits_date_order.py`, `pooled_startup_mdy_counts_as_choice.py`
 - `computed_sequence_block_overlaps_other_range.py`

@@ -69,7 +69,6 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 -
 - With waiting, a one-shot `UPDATE` skips values of a `CYCLE` sequence. Senders of notifications that take 1.2 s run serially.
 - Of two concurrent `force-restart` commands, one can wait 60 s. `cluster verify` took over 100 s on 4,096 nearly empty segments.
-- A second `LOCK` gets `40001` if a partition was added below a table that the first locked with `ONLY`.
 - With waiting, the first `FETCH` of a cursor whose condition updates a counter gets `40001` if another session has updated that counter since `DECLARE`.
 - With waiting, an autocommit function with 300,000 reads becomes a large transaction, and gets `40001`. `BEGIN; NOTIFY; SET TRANSACTION` gives `25001`.
 - A logical restore can attach another one of several identical foreign keys of a partition.
@@ -85,13 +84,6 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 - **`40001` among waiting sessions** (`WaitingScheduleSearchTest`, seed 18, in 19 of 19 runs). A begins, queries, and runs `UPDATE counter ... RETURNING (SELECT sum(cents) FROM report)`.
   B sends `BEGIN; DO` with an `UPDATE` of that row. A commits, and the `DO` gets `40001`: "a concurrent schema change, or an update that did not wait".
   No session of the schedule has locked or altered a table. `report` was dropped and created before the schedule began. The cause is unknown.
-- **A query after an undone `ALTER TABLE` passes an open reader** (`ReadCommittedScheduleTest`, seed 33). A reads `report` and `counter`. C commits an update of `counter`.
-  B alters `report` in a savepoint, A updates `line`, and B rolls back to the savepoint. B sees C's update and misses A's, and rolls back. A commits, and nobody gets `40001`.
-  In PostgreSQL, B waits for A and sees its update. Commit `58f53114` ended the validation of such a rollback. The script is `undone_alter_passes_open_reader.py`.
-- **A query that calls a volatile routine counts as a write**, also if the routine only reads. The checker [exempts](decisions/read-committed.md#schedules-of-three-sessions) the rolled-back statements after it.
-  Otherwise seeds 17, 18, 24, 39, 42, 57, 62 and 68 of `ReadCommittedScheduleTest` fail. In seed 68, A runs `SELECT id, read_counter() FROM report`, and B commits `TRUNCATE report`.
-  A's next query gets `22012` and not `40001`, although PostgreSQL makes B wait for A. In seed 57, A runs the same query, and C commits `cents = 873`.
-  A's `ADD CHECK (cents < 500)` then succeeds, and A rolls back. PostgreSQL gives `23514` (`check_after_volatile_query_misses_commit.py`).
 
 ## From reading the code
 

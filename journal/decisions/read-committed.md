@@ -35,14 +35,14 @@ Four details were added while building them:
 [two bugs](../bugs/empty-insert-passes-truncate.md). After their fix, seeds 0 to 99 matched in 99,999 of 100,000 schedules. The other one, in seed 58, needs
 PostgreSQL to pause a first `UPDATE` between its snapshot and its row lock, which the checker cannot arrange. That explanation is by hand. The second test ran five seeds of 200.
 
-With the exemptions below, the first test passes seeds 0 to 69 except 33 and 58. The second passes seeds 0 to 33 except 18. Seeds 33 and 18 are [open leads](../open-leads.md#from-the-schedule-tests). CI runs seed 0.
+Later seeds showed [a volatile query that counted as a write](../bugs/volatile-query-counts-as-write.md) and [an undone `ALTER TABLE`](../bugs/undone-alter-passes-open-reader.md). CI runs those seeds of the first test.
+The second passes seeds 0 to 33 except 18, which is an [open lead](../open-leads.md#from-the-schedule-tests). CI runs its seed 0.
 
 The checker has these exemptions:
 
 - A transaction that gets `40001` or `40P01` does not count. `WaitingScheduleSearchTest` fails on `40001`, unless the statement is a table lock or schema change, or one has succeeded in that schedule.
 - A rollback, and the commit of a transaction without writes, may precede an acknowledged commit.
 - Once a table lock or schema change has succeeded, so may a statement that follows a write and is rolled back. Its transaction keeps the snapshot, and notices a conflict only at a commit.
-- For that exemption, a query that calls the volatile `read_counter()` counts as a write, as it does in the product. [Eight of 70 seeds](../open-leads.md#from-the-schedule-tests) need this.
 - `23514` at `COMMIT` counts as a conflict only for the client whose `ADD CHECK` has succeeded and was not undone. PostgreSQL reports it at the `ALTER TABLE`.
 - At most one session locks or alters a table, and it [does not disconnect](../bugs/rolled-back-lock-holder-passes-reader.md).
 

@@ -30,4 +30,11 @@ bool try_extend_write_buffer(Transaction& transaction, std::size_t byte_count) {
   return rows != nullptr && rows->try_extend_buffer(byte_count);
 }
 
+bool try_resume_snapshot_renewal(Transaction& transaction) {
+  if (auto* const wrapper = dynamic_cast<TransactionWrapper*>(&transaction))
+    return try_resume_snapshot_renewal(wrapper->get_target());
+  auto* const rows = dynamic_cast<RowTransaction*>(&transaction);
+  return rows != nullptr && rows->try_resume_renewal();
+}
+
 }  // namespace quorate

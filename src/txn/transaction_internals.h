@@ -25,4 +25,9 @@ Result<bool> read_snapshot(Transaction& transaction,
 // They then do not count towards its limit. Call just before its commit.
 bool try_extend_write_buffer(Transaction& transaction, std::size_t byte_count);
 
+// Makes an interactive READ COMMITTED transaction treat its statements of StatementKind::kWrite as
+// reads, so that the next one gets a new snapshot. Requires that it has no cursor. Returns false,
+// and changes nothing, if it has written or locked a key, is stale, or is on private pages.
+bool try_resume_snapshot_renewal(Transaction& transaction);
+
 }  // namespace quorate

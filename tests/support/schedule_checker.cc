@@ -171,8 +171,7 @@ std::vector<ScheduleStep> Schedule::draw_transaction(std::mt19937& random, bool 
                      .locks_table = index == lock_index,
                      .follows_write = has_write,
                      .is_undone = is_undone});
-    // A scan that calls a volatile routine keeps its snapshot as a write does.
-    has_write |= !is_query || sql.find("read_counter()") != std::string::npos;
+    has_write |= !is_query;
     if (is_undone && random() % 2 == 0) {
       steps.push_back(
           {.sql = draw_statement(random, kQueries), .follows_write = has_write, .is_undone = true});

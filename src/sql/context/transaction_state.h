@@ -54,6 +54,8 @@ struct ExecutionState {
   std::map<ObjectId, bool> is_shared_by_locked_table;
   // Those of them that it has locked in ACCESS EXCLUSIVE mode.
   std::set<ObjectId> access_exclusive_table_ids;
+  // The tables that such a LOCK TABLE has named without ONLY.
+  std::set<ObjectId> locked_hierarchy_ids;
   ExecutionKind kind = ExecutionKind::kInteractive;
   // Maintained by UndoLog.
   bool has_savepoint = false;

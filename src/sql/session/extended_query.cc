@@ -166,6 +166,8 @@ class ExtendedQuery final : public Batch {
     }
     const std::shared_ptr<Portal> portal =
         TRY(session_.portals.create_portal(request.portal_name, std::move(statement)));
+    // The previous unnamed portal can have been suspended.
+    session_.transactions.resume_snapshot_renewal();
     portal->commits_at_sync = true;
     portal->creation_time = context_.evaluation.statement_timestamp;
     portal->result_formats.assign(request.result_formats.begin(), request.result_formats.end());

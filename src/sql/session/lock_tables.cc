@@ -31,8 +31,10 @@ Result<void> check_lock_privilege(const SessionContext& context, ObjectId table_
   return check_privilege(context, {table_id, Privilege::kUpdate});
 }
 
+// Adds the tables that statement names without ONLY to hierarchy_ids.
 Result<std::vector<ObjectId>> resolve_table_ids(const ast::LockTables& statement,
-                                                const SessionContext& context) {
+                                                const SessionContext& context,
+                                                std::set<ObjectId>& hierarchy_ids) {
   std::vector<ObjectId> ids;
   for (const ast::QualifiedName& name : statement.tables) {
     const Relation relation = TRY(context.resolve_visible_relation(name.schema, name.name));
@@ -47,6 +49,7 @@ Result<std::vector<ObjectId>> resolve_table_ids(const ast::LockTables& statement
       return make_error(ErrorCode::kWrongObjectType, R"("{}" is not a table)", name.name);
     TRY(check_lock_privilege(context, table->id, statement.mode));
     if (is_temporary_id(table->id)) continue;
+    if (!name.is_only) hierarchy_ids.insert(table->id);
     for (const TableSchema* member : list_table_hierarchy(*context.catalog, *table)) {
       if (member == table || !name.is_only) ids.push_back(member->id);
     }
@@ -91,9 +94,11 @@ bool has_same_partitions(const Catalog& old_catalog, const Catalog& catalog, Obj
 
 // Reads the tables of the earlier LOCK statements, which have used old_catalog, at a new snapshot.
 Result<void> repeat_table_locks(SessionContext& context, const Catalog& old_catalog) {
-  for (const auto [id, is_shared] : context.transaction_state.execution.is_shared_by_locked_table) {
+  const ExecutionState& execution = context.transaction_state.execution;
+  for (const auto [id, is_shared] : execution.is_shared_by_locked_table) {
     if (!has_same_definition(old_catalog, *context.catalog, id) ||
-        !has_same_partitions(old_catalog, *context.catalog, id)) {
+        (execution.locked_hierarchy_ids.contains(id) &&
+         !has_same_partitions(old_catalog, *context.catalog, id))) {
       return make_conflict_error("a concurrent schema change");
     }
     TRY(read_all_rows(context, *context.catalog->find_object<TableSchema>(id),
@@ -123,9 +128,10 @@ Result<void> lock_tables(const ast::LockTables& statement, SessionContext& conte
   const std::shared_ptr<const Catalog> old_catalog = context.get_catalog();
   bool has_new_snapshot = false;
   std::vector<ObjectId> locked_ids;
+  std::set<ObjectId> hierarchy_ids;
   // A name can stand for another table at the snapshot that follows the wait.
   for (std::vector<ObjectId> ids;
-       (ids = TRY(resolve_table_ids(statement, context))) != locked_ids;) {
+       (ids = TRY(resolve_table_ids(statement, context, hierarchy_ids))) != locked_ids;) {
     TRY(acquire_named_locks(statement, context, ids));
     locked_ids = std::move(ids);
     const bool has_new_lock = context.transaction_state.execution.has_new_lock;
@@ -140,6 +146,7 @@ Result<void> lock_tables(const ast::LockTables& statement, SessionContext& conte
   if (statement.mode <= Mode::kMaintenance) return {};
   WaitingStatement::declare_table_lock(context.get_shared_transaction());
   if (has_new_snapshot) TRY(repeat_table_locks(context, *old_catalog));
+  context.transaction_state.execution.locked_hierarchy_ids.merge(hierarchy_ids);
   for (const ObjectId id : locked_ids) {
     const bool is_shared = statement.mode == Mode::kShare;
     TRY(read_all_rows(context, *context.catalog->find_object<TableSchema>(id),

@@ -436,6 +436,7 @@ Result<void> NestedStatementExecutor::start_portal(const std::shared_ptr<CachedP
   if (plan && plan->kind == StatementKind::kWrite && !plan->plan->is_modifying &&
       context_.transaction_state.execution.has_writing_statement &&
       !context_.statement->probes_routines) {
+    transactions_.set_write_or_lock(true);
     return start_inline_query(plan, portal);
   }
   return make_error(ErrorCode::kFeatureNotSupported,

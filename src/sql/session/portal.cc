@@ -110,6 +110,15 @@ bool PortalSet::has_unfinished_query() const {
                              [&](const auto& entry) { return is_unfinished(*entry.second); });
 }
 
+bool PortalSet::has_open_query() const {
+  const auto is_open = [](const Portal& portal) {
+    return portal.rows.is_running() || portal.rows.is_pending() || portal.plan ||
+           (portal.snapshot && !portal.tag);
+  };
+  return (has_unnamed_ && is_open(unnamed_)) ||
+         std::ranges::any_of(named_, [&](const auto& entry) { return is_open(*entry.second); });
+}
+
 void PortalSet::close_running_portals() {
   const auto uses_transaction = [](const Portal& portal) {
     return portal.rows.is_running() && (!portal.snapshot || portal.snapshot->write_count);

@@ -104,6 +104,8 @@ class PortalSet {
 
   // Returns whether a later fetch can read from the transaction.
   [[nodiscard]] bool has_unfinished_query() const;
+  // Likewise, but includes a query that has yet to start, or that has a snapshot of its own.
+  [[nodiscard]] bool has_open_query() const;
 
   // Closes the portals that depend on the transaction.
   void close_running_portals();

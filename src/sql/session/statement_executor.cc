@@ -348,6 +348,7 @@ Result<std::uint64_t> StatementExecutor::send_rows(Portal& portal, std::uint64_t
         is_query ? portal.statement->get_latest_plan().get() : nullptr,
         /*is_row_count=*/!portal.columns && portal.rows.get_changed_row_count() > 0));
   }
+  transactions_.resume_snapshot_renewal();
   return row_count;
 }
 
@@ -476,8 +477,10 @@ Result<CommandTag> StatementExecutor::execute_copy(const ast::CopyStatement& sta
   CopyPlan plan = TRY(plan_copy(statement, context_));
   if (plan.query->is_writing ||
       (plan.query->calls_volatile_routine && !context_.settings.is_read_only())) {
+    const bool had_write_or_lock = transactions_.has_write_or_lock();
     TRY(prepare_write("COPY", classify_plan(*plan.query)));
     plan = TRY(plan_copy(statement, context_));
+    transactions_.set_write_or_lock(had_write_or_lock || plan.query->is_writing);
   }
   if (follows_write) TRY(transactions_.move_command_snapshot());
   context_.transaction_state.execution.has_read_tables = true;

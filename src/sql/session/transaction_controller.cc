@@ -253,6 +253,7 @@ Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(PreparedS
       follows_write && uses_snapshot()) {
     TRY(portals_.buffer_running_portals());
   }
+  const bool had_write_or_lock = has_write_or_lock_;
   // A new snapshot can have another catalog, in which a view locks rows.
   for (std::optional<StatementKind> kind; kind < plan->kind;) {
     kind = plan->kind;
@@ -267,6 +268,7 @@ Result<std::shared_ptr<CachedPlan>> TransactionController::begin_query(PreparedS
     if (context_.catalog != plan->catalog.get())
       plan = TRY(statement.get_current_plan(context_, may_change_columns));
   }
+  has_write_or_lock_ = had_write_or_lock || plan->plan->is_writing || has_locking_statement_;
   if (state_.execution.has_postponed_turn) TRY(context_.runner->renew_turn());
   if (context_.row_waiter != nullptr && is_interactive() && get_options().is_read_committed) {
     state_.execution.has_postponed_turn = false;
@@ -378,10 +380,9 @@ Result<void> TransactionController::record_plan(const Plan& plan) {
     has_read_under_table_lock_ =
         has_read_under_table_lock_ || !state_.execution.is_shared_by_locked_table.empty() ||
         std::ranges::any_of(altered_ids, [&](ObjectId id) {
-          const auto* table = state_.execution.snapshot_catalog->find_object<TableSchema>(id);
-          // ROLLBACK TO releases the lock of a change that it undoes.
-          return !is_temporary_id(id) && table != nullptr &&
-                 table != context_.catalog->find_object<TableSchema>(id);
+          // Also if ROLLBACK TO has undone it: PostgreSQL has already waited for the readers.
+          return !is_temporary_id(id) &&
+                 state_.execution.snapshot_catalog->find_object<TableSchema>(id) != nullptr;
         });
   }
   std::optional<ReadMode> guard_mode;
@@ -423,6 +424,7 @@ Result<void> TransactionController::require_current_data() {
 
 // The only caller of Transaction::begin_statement, so the catalog follows every new snapshot.
 Result<void> TransactionController::renew_snapshot(StatementKind kind) {
+  has_write_or_lock_ |= kind != StatementKind::kRead;
   if (renews_snapshot()) TRY(portals_.buffer_running_portals());
   if (renews_snapshot()) context_.used_trees.retain_snapshot(*context_.transaction);
   TRY(context_.transaction->begin_statement(kind));
@@ -511,6 +513,15 @@ bool TransactionController::may_move_snapshot() const {
 bool TransactionController::renews_snapshot() const {
   return is_interactive() && context_.settings.get_isolation() == IsolationLevel::kReadCommitted &&
          !state_.execution.has_writing_statement;
+}
+
+void TransactionController::resume_snapshot_renewal() {
+  ExecutionState& execution = state_.execution;
+  if (!execution.has_writing_statement || has_write_or_lock_ || !is_interactive() ||
+      portals_.has_open_query() || !try_resume_snapshot_renewal(*interactive_transaction_)) {
+    return;
+  }
+  execution.has_writing_statement = execution.has_sync_point = false;
 }
 
 Result<void> TransactionController::confirm_result(const Plan* plan, bool is_row_count) {
@@ -1007,7 +1018,7 @@ void TransactionController::end_transaction(bool is_committed) {
   if (state_.may_be_retry) retry_detector_.end_transaction(state_.has_lost);
   privilege_catalog_.reset();
   has_locking_statement_ = has_provisional_snapshot_ = has_read_under_table_lock_ = false;
-  has_only_table_locks_ = false;
+  has_only_table_locks_ = has_write_or_lock_ = false;
   outdated_writes_ = {};
   inherited_modes_.modes.clear();
   undo_log_.clear_savepoints();

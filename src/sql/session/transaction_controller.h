@@ -103,6 +103,13 @@ class TransactionController {
 
   // Returns whether the next statement gets a snapshot of its own.
   [[nodiscard]] bool renews_snapshot() const;
+  // Call between the statements of the client. A query that calls a volatile routine counts as a
+  // write while it runs. Under READ COMMITTED, this ends that state unless a routine has written.
+  void resume_snapshot_renewal();
+  // Like ExecutionState::has_writing_statement, but the mere call of a routine does not count.
+  // begin_statement sets it for any kind but kRead, so the caller corrects that for such a query.
+  [[nodiscard]] bool has_write_or_lock() const { return has_write_or_lock_; }
+  void set_write_or_lock(bool has_write_or_lock) { has_write_or_lock_ = has_write_or_lock; }
 
   // Call between statements if ExecutionState::has_new_lock is set. The later ones then see the
   // commits of the previous holder, or else the transaction fails with kSerializationFailure.
@@ -213,6 +220,7 @@ class TransactionController {
   ast::BeginTransaction inherited_modes_;
   bool is_overloaded_ = false;
   bool has_locking_statement_ = false;
+  bool has_write_or_lock_ = false;
   bool has_synchronized_batch_ = false;
   bool has_statement_in_batch_ = false;
   bool has_provisional_snapshot_ = false;

@@ -59,6 +59,28 @@ Result<void> RowTransaction::renew_snapshot() {
   return {};
 }
 
+bool RowTransaction::try_resume_renewal() {
+  if (!options_.is_read_committed || !can_advance_snapshot() || has_row_lock_ || is_stale_ ||
+      statement_point_) {
+    return false;
+  }
+  // The old pages can have validated the leaves that nested statements have read.
+  const std::shared_ptr<PageTransaction> old_pages = pages_;
+  reads_.drop_reads();
+  statement_count_ = 0;
+  set_snapshot(old_pages->get_view().get_start(), /*is_strong=*/true);
+  pages_->inherit_schema_version(*old_pages);
+  first_pages_.reset();
+  replaced_pages_.reset();
+  unchanged_leaf_ = PageId::kNone;
+  tail_point_.reset();
+  tail_point_expiry_time_ = MonotonicTime::min();
+  first_unconfirmed_read_.reset();
+  statement_kind_ = StatementKind::kRead;
+  has_tried_to_write_ = follows_write_ = follows_lock_ = has_advanced_snapshot_ = false;
+  return true;
+}
+
 Result<void> RowTransaction::finish_statement() {
   if (statement_point_) {
     TRY(confirm_skipping_reads());

@@ -158,6 +158,9 @@ class RowTransaction final : public Transaction {
   }
   Result<void> check_for_interrupt() override { return pages_->check_for_interrupt(); }
 
+  // See try_resume_snapshot_renewal.
+  bool try_resume_renewal();
+
   // See try_extend_write_buffer.
   bool try_extend_buffer(std::size_t byte_count) {
     has_extended_buffer_ = is_buffering_ && altered_trees_.empty() &&

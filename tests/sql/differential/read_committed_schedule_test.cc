@@ -1,6 +1,6 @@
 // Random schedules of three sessions on lagging writers. The transactions without 40001, including
 // those that roll back, must have results that PostgreSQL can give at READ COMMITTED.
-// --gtest_random_seed selects other schedules.
+// --gtest_random_seed is added to each seed, and so selects other schedules.
 
 #include "tests/sql/session/lagging_session_fixture.h"
 #include "tests/support/schedule_checker.h"
@@ -8,7 +8,8 @@
 namespace quorate {
 namespace {
 
-class ReadCommittedScheduleTest : public LaggingSessionFixture {
+class ReadCommittedScheduleTest : public LaggingSessionFixture,
+                                  public testing::WithParamInterface<int> {
  protected:
   void open_session(std::size_t client_index) {
     sessions_.at(client_index)
@@ -37,11 +38,11 @@ class ReadCommittedScheduleTest : public LaggingSessionFixture {
     }
   }
 
-  std::mt19937 random_{static_cast<std::uint32_t>(GTEST_FLAG_GET(random_seed))};
+  std::mt19937 random_{static_cast<std::uint32_t>(GTEST_FLAG_GET(random_seed) + GetParam())};
   std::array<std::optional<TestSession>, kScheduleClientCount> sessions_;
 };
 
-TEST_F(ReadCommittedScheduleTest, GivesOnlyResultsThatPostgresAllows) {
+TEST_P(ReadCommittedScheduleTest, GivesOnlyResultsThatPostgresAllows) {
   constexpr int kScheduleCount = 1000;
   ScheduleChecker checker;
   session_.run_statements(Schedule::get_setup_sql());
@@ -57,6 +58,11 @@ TEST_F(ReadCommittedScheduleTest, GivesOnlyResultsThatPostgresAllows) {
   }
   EXPECT_GT(overlap_count, kScheduleCount / 2);
 }
+
+// Each seed but 0 has shown a bug.
+INSTANTIATE_TEST_SUITE_P(Seeds, ReadCommittedScheduleTest,
+                         testing::Values(0, 17, 18, 24, 33, 39, 42, 50, 57, 62, 68),
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace quorate
