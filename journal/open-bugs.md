@@ -6,9 +6,10 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `move_node_on_partitioned_node.py`, `force_restart_on_both_sides.py`, `removed_nodes_revive_old_membership.py`
 - `undeclared_rollback_revives_discarded_commit.py`
 - `salvage_repeats_value_of_short_sequence.py`
-- `dump_of_old_view_has_unknown_option.py`, `dump_of_domain_array_trigger_is_rejected.py`
+- `dump_of_old_view_has_unknown_option.py`, `dump_refuses_grouped_natural_join.py`
 - `upgrade_keeps_faulty_definitions.py`
-- `upgraded_partial_index_fails_on_conflict.py`
+- `restored_view_reads_system_table.py`
+- `restore_rejects_cyclic_definitions.py`
 - `disconnected_lock_holder_passes_reader.py`
 - `read_committed_readers_see_opposite_orders.py`
 - `pooled_iso_client_inherits_date_order.py`, `pooled_startup_mdy_counts_as_choice.py`

@@ -72,7 +72,7 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 - With waiting, the first `FETCH` of a cursor whose condition updates a counter gets `40001` if another session has updated that counter since `DECLARE`.
 - With waiting, an autocommit function with 300,000 reads becomes a large transaction, and gets `40001`. `BEGIN; NOTIFY; SET TRANSACTION` gives `25001`.
 - A logical restore can attach another one of several identical foreign keys of a partition.
-- PostgreSQL's dumps with `'{...}'::domain[]` in an index or generated column, or `'(...)'::table` in a default, do not load. PostgreSQL rejects the dump of an identity sequence that is wider than its column.
+- PostgreSQL rejects the dump of an identity sequence whose bounds or position exceed the type of its column.
 - `CHECK (a || b <> '{1.26}')` ignores the scale of the arrays' domain. The upgrade changes a default `'{3}'` of an array of an interval domain.
 - With two publications of different partition roots, a `TRUNCATE` of a middle table was once sent where PostgreSQL sends nothing.
 - With 2,000 partitions, `pg_dump -s` took 15 s and `TRUNCATE` 5 s on a busy machine.
@@ -88,9 +88,6 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 ## From reading the code
 
 - `LOCK TABLE` fixes a `REPEATABLE READ` snapshot early, unlike PostgreSQL.
-- PostgreSQL rejects the dump of a view that passes a partition's row as its parent's type.
-- A logical restore reports definitions that form a cycle: an index and a view that name each other, or a default that calls its own routine.
-- A dump of PostgreSQL casts a literal to an array of a domain, which a generated column refuses, or to a table's row type, which a `CHECK` refuses.
 - With 9,000 sessions that read old snapshots at once, half got `57P03` on a healthy cluster. That was seen once.
 - A restart of a sequence misses an open insert of a value that its client had fetched before, unless a default, trigger or lock ties the table to it.
 - The bodies of temporary functions count towards no memory limit, nor does the sum of all sessions' prepared statements.
@@ -99,7 +96,6 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 - An upgrade from 0.1.0 needs `force-restart` if two replicas lag and two WALs were truncated after their checkpoints.
 - Three storage nodes that stopped at different membership versions may [wait for each other](bugs/stale-nodes-wait-for-each-other.md).
 - Thousands of waiters that each hold another lock read the whole lock table every `deadlock_timeout`.
-- `pg_dump` refuses a view with both `NATURAL JOIN` and a grouped primary key after a colliding `ADD COLUMN`.
 - A copied repository shares the original's archive hold, so a stopped archiver of one can get a reported gap.
 - A backup's pages pass through one machine. The refusal of an S3 server that ignores conditional writes has no test.
 - Beside commits, a repair writes 2 to 5 bytes per byte. Keeping the redo of uncopied ranges under another key prefix could end that ([trials](decisions/repair-speed.md#write-amplification-beside-commits)).

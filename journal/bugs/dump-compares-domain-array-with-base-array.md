@@ -18,10 +18,13 @@ The literal is stored as an array of the base type, and PostgreSQL has no operat
 A dump casts such a column to the base type too. Storing the literal with the domain was rejected, because that cast is
 not immutable.
 
+At first, only a column of a table that was a direct operand got the cast (the tester's `dump_of_domain_array_trigger_is_rejected.py`).
+`cast_domain_arrays` now binds each operand to find its type, also in a trigger's `WHEN` and in the `CHECK` of a domain.
+
 ## Cost
 
-Only a column that is a direct operand gets the cast. In PostgreSQL, `ON CONFLICT` needs it too to infer such an index.
+In PostgreSQL, `ON CONFLICT` needs the cast too to infer such an index.
 
 ## Test
 
-`RestoreScriptTest.DumpsBothOperandsOfADomainArrayComparisonInOneType`
+`RestoreScriptTest.DumpsBothOperandsOfADomainArrayComparisonInOneType`, and `tests/regressions/dump_of_domain_array_trigger_is_rejected.py`.

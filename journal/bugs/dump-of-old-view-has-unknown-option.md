@@ -1,4 +1,4 @@
-# PostgreSQL rejects the dump of some views of 0.4.0 (open)
+# PostgreSQL rejects the dump of some views of 0.4.0 (partly open)
 
 ## Found by
 
@@ -15,7 +15,10 @@ rows](dump-changes-overload-of-old-view.md).
 
 ## Fix
 
-None. The migration guide says how to find those views, and to create them again.
+A whole row that is cast to a string no longer needs the option, because its text has no field names.
+
+A view whose rows can differ, such as one with `to_json` of an aliased row, keeps it. Without it, PostgreSQL would return other rows.
+The migration guide says how to find those views, and to create them again.
 
 ## Cost
 
@@ -23,4 +26,4 @@ None.
 
 ## Test
 
-`tests/known_issues/dump_of_old_view_has_unknown_option.py` is expected to fail.
+`tests/regressions/dump_of_old_view_has_needless_option.py`. `tests/known_issues/dump_of_old_view_has_unknown_option.py` is expected to fail.

@@ -24,7 +24,7 @@ partitioned table's columns now only have to be the first ones, and the conversi
 
 ## Cost
 
-PostgreSQL still rejects that dump. Such a trigger fails once a common column is dropped, renamed or retyped, or the partitioned table gets another one.
+PostgreSQL 15 rejects that dump, as it does its own dump of such a view. Such a trigger fails once a common column is dropped, renamed or retyped, or the partitioned table gets another one.
 
 ## Test
 

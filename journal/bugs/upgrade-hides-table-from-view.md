@@ -18,7 +18,7 @@ If a view depends on such a relation and does not name it otherwise, the name is
 dumped or backed up.
 
 The script's second case stays: the row type of a table hides a type of that name later in `search_path`, as in
-PostgreSQL. A logical backup of the earlier release has no dependencies, so its view still reads the system table. The
+PostgreSQL. A logical backup of the earlier release has no dependencies, so its view [can still read](restored-view-misses-hidden-table.md) the system table. The
 changelog lists both.
 
 ## Cost

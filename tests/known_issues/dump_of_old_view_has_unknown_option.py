@@ -1,7 +1,7 @@
 """CLI11: the dump of a view of release 0.4.0 has an option that PostgreSQL rejects.
 
 The upgrade gives every view syntax_version 1. A dump names it if the whole row of a function has
-column aliases, although the result of this view does not depend on the names of the fields.
+column aliases, because they are the JSON keys under that version and not in PostgreSQL.
 
 --control creates the view with the current syntax version.
 """
@@ -14,7 +14,7 @@ SCHEMA = """
     CREATE TABLE parcels (id int PRIMARY KEY, price int);
     CREATE FUNCTION list_parcels() RETURNS SETOF parcels LANGUAGE sql AS 'TABLE public.parcels';
     CREATE VIEW labels WITH (syntax_version = {version}) AS
-      SELECT p::text FROM list_parcels() AS p (number)"""
+      SELECT to_json(p) FROM list_parcels() AS p (number)"""
 
 
 def reproduce_bug(options: argparse.Namespace) -> None:

@@ -143,12 +143,19 @@ class ExpressionBinder {
   Result<Expression> operator()(const ast::Cast& cast) const {
     const Type type = TRY(bind_type_name(state_, cast.type));
     const std::optional<TypeId> element_type = get_type_info(type.id).element_type;
+    BindingTrace* const trace = state_.trace;
+    const bool had_version_dependent_value = trace != nullptr && trace->has_version_dependent_value;
     Expression operand =
         element_type && operands_[0].is(ast::Construct::kArray)
             ? TRY(bind_array(
                   operands_[0].operands,
                   find_element_domain(state_, type).value_or(Type{*element_type, type.typmod})))
             : TRY(bind_expression(clause_, operands_[0]));
+    // The syntax version decides the field names of a whole row, which its text does not have.
+    if (trace != nullptr && std::holds_alternative<ast::ColumnReference>(operands_[0].node) &&
+        get_type_info(type.id).category == TypeCategory::kString) {
+      trace->has_version_dependent_value = had_version_dependent_value;
+    }
     operand = TRY(coerce_expression(state_, std::move(operand), type, CastContext::kExplicit));
     operand.type = type;
     return operand;

@@ -27,16 +27,20 @@ bool includes_expressions(std::span<const Expression> superset,
 
 Result<plan::BoundIndex> bind_conflict_target(StatementContext& context, const TableSchema& table,
                                               const std::string& alias,
-                                              const ast::OnConflict& syntax) {
+                                              const ast::OnConflict& syntax,
+                                              std::uint8_t syntax_version) {
   const TableSchema scope{.name = alias, .columns = table.columns};
+  const ViewSchema view{.syntax_version = syntax_version};
+  const ViewSchema* const rules = syntax_version == kCurrentSyntaxVersion ? nullptr : &view;
   constexpr std::string_view kClause = "ON CONFLICT targets";
   plan::BoundIndex target;
   for (const ast::Expression& key : syntax.keys) {
-    target.keys.push_back(TRY(bind_row_expression(key, context, &scope, {}, kClause)));
+    target.keys.push_back(
+        TRY(bind_row_expression(key, context, &scope, {}, kClause, nullptr, rules)));
   }
   if (syntax.index_predicate) {
     append_conjuncts(TRY(bind_row_expression(*syntax.index_predicate, context, &scope,
-                                             plan::kBooleanType, kClause)),
+                                             plan::kBooleanType, kClause, nullptr, rules)),
                      target.predicate);
   }
   return target;
@@ -106,7 +110,15 @@ Result<std::vector<const IndexSchema*>> find_arbiters(StatementContext& context,
                                                       const TableSchema& table,
                                                       const std::string& alias,
                                                       const ast::OnConflict& syntax) {
-  const plan::BoundIndex target = TRY(bind_conflict_target(context, table, alias, syntax));
+  const plan::BoundIndex target =
+      TRY(bind_conflict_target(context, table, alias, syntax, kCurrentSyntaxVersion));
+  // An index of a release up to 0.4.0 lacks the typmod of a literal beside an array of a domain.
+  const auto matches_legacy_target = [&](const plan::BoundIndex& index) {
+    if (!index.index->has_expressions()) return false;
+    const auto legacy_target =
+        bind_conflict_target(context, table, alias, syntax, /*syntax_version=*/1);
+    return legacy_target && matches_target(index, *legacy_target);
+  };
   const std::string& name = syntax.constraint_name;
   std::vector<const IndexSchema*> arbiters;
   for (const IndexSchema& index : table.indexes) {
@@ -114,10 +126,11 @@ Result<std::vector<const IndexSchema*>> find_arbiters(StatementContext& context,
     const bool has_target = !name.empty() || !target.keys.empty();
     if (!index.is_unique() || !(has_target ? index.is_readable : index.is_maintained)) continue;
     if (!name.empty() && (!index.is_constraint() || index.name != name)) continue;
-    if (target.keys.empty() ||
-        matches_target(TRY(bind_index_definition(context, table, index, 0)), target)) {
-      arbiters.push_back(&index);
+    if (!target.keys.empty()) {
+      const plan::BoundIndex bound = TRY(bind_index_definition(context, table, index, 0));
+      if (!matches_target(bound, target) && !matches_legacy_target(bound)) continue;
     }
+    arbiters.push_back(&index);
   }
   if (arbiters.empty() && !name.empty()) {
     return make_error(ErrorCode::kUndefinedObject, R"(table "{}" has no unique constraint "{}")",

@@ -134,10 +134,11 @@ bool is_legacy_row_literal(const Catalog& catalog, const ast::Expression& expres
 Result<plan::Expression> bind_row_expression(const ast::Expression& expression,
                                              StatementContext& context, const TableSchema* table,
                                              Type type, std::string_view clause_name,
-                                             BindingTrace* trace) {
+                                             BindingTrace* trace, const ViewSchema* new_view) {
   Plan plan;
   binder::StatementState state(context, plan);
   state.trace = trace;
+  state.new_view = new_view;
   binder::Scope scope;
   if (table != nullptr) {
     scope.tables.push_back(binder::make_scope_table(table->name, *context.catalog, *table, 0));

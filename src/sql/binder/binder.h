@@ -33,11 +33,12 @@ Result<Type> resolve_type_name(const StatementContext& context, const ast::TypeN
 // no type. Returns whether expression is such a cast.
 [[nodiscard]] bool is_legacy_row_literal(const Catalog& catalog, const ast::Expression& expression);
 
-// See RowExpression::create. Column i of table is slot i.
+// See RowExpression::create. Column i of table is slot i. new_view supplies the syntax version.
 Result<plan::Expression> bind_row_expression(const ast::Expression& expression,
                                              StatementContext& context, const TableSchema* table,
                                              Type type, std::string_view clause_name,
-                                             BindingTrace* trace = nullptr);
+                                             BindingTrace* trace = nullptr,
+                                             const ViewSchema* new_view = nullptr);
 
 // Like bind_row_expression, for SQL that the catalog stores.
 Result<plan::Expression> bind_stored_expression(std::string_view sql, StatementContext& context,

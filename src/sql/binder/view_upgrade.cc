@@ -189,6 +189,19 @@ std::string qualify_hidden_relations(StatementContext& context, const ViewSchema
   return sql;
 }
 
+// Returns sql with the wildcards of the latest release under which it has column_count columns.
+std::optional<std::string> match_column_count(StatementContext& context, const std::string& sql,
+                                              const ViewSchema& view, std::size_t column_count) {
+  using Columns = std::span<const std::string_view>;
+  for (const Columns hidden_columns : {Columns(), kVersion5Columns, Columns(kAddedColumns)}) {
+    BindingTrace trace{.hidden_system_columns = hidden_columns};
+    const auto columns = bind_columns(context, sql, view, trace);
+    if (!columns || columns->size() != column_count) continue;
+    return hidden_columns.empty() ? sql : replace_column_references(sql, trace.column_references);
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::string upgrade_view_sql(StatementContext& context, const ViewSchema& view) {
@@ -228,15 +241,18 @@ bool depends_on_syntax_version(StatementContext& context, const ViewSchema& view
 
 std::string upgrade_restored_view_sql(StatementContext& context, const ViewSchema& view,
                                       std::size_t column_count) {
-  using Columns = std::span<const std::string_view>;
-  for (const Columns hidden_columns : {Columns(), kVersion5Columns, Columns(kAddedColumns)}) {
-    BindingTrace trace{.hidden_system_columns = hidden_columns};
-    const auto columns = bind_columns(context, view.sql, view, trace);
-    if (!columns || columns->size() != column_count) continue;
-    return hidden_columns.empty() ? view.sql
-                                  : replace_column_references(view.sql, trace.column_references);
-  }
-  return view.sql;
+  if (auto sql = match_column_count(context, view.sql, view, column_count)) return std::move(*sql);
+  // A backup has no dependencies, so the view can depend on any relation that has been restored.
+  ViewSchema dependent_view = view;
+  const auto add_dependency = [&](const auto* relation) {
+    dependent_view.dependencies.push_back(relation->id);
+    dependent_view.column_id_limits.push_back(std::numeric_limits<std::uint16_t>::max());
+  };
+  std::ranges::for_each(context.catalog->list_objects<TableSchema>(), add_dependency);
+  std::ranges::for_each(context.catalog->list_objects<ViewSchema>(), add_dependency);
+  return match_column_count(context, qualify_hidden_relations(context, dependent_view), view,
+                            column_count)
+      .value_or(view.sql);
 }
 
 bool needs_old_syntax_version(StatementContext& context, const ViewSchema& view) {

@@ -48,6 +48,9 @@ struct PublishedTable {
   std::vector<PublishedType> types;
   std::vector<std::uint16_t> identity_columns;
   std::vector<TablePublication> publications;
+  // publications has an entry for each later name of a publication. Releases up to 0.4.0 added
+  // none.
+  bool has_new_names = false;
 };
 
 // A stored row without overflow references.

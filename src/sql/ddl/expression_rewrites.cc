@@ -4,6 +4,7 @@
 
 #include "sql/binder/binder.h"
 #include "sql/catalog/object_names.h"
+#include "sql/ddl/stored_expression.h"
 #include "types/array.h"
 #include "types/cast.h"
 
@@ -98,12 +99,59 @@ Result<ast::Expression> expand_in_list(StatementContext& context, const TableSch
   return ast::Expression{.node = ast::Construct::kOr, .operands = std::move(terms)};
 }
 
+// Returns the target type, if expression casts a literal to a user type, directly or after
+// other casts.
+std::optional<Type> find_literal_cast_type(const StatementContext& context,
+                                           const ast::Expression& expression) {
+  const auto* cast = std::get_if<ast::Cast>(&expression.node);
+  if (cast == nullptr || is_built_in_type_name(cast->type.name)) return std::nullopt;
+  const ast::Expression* source = &expression;
+  while (std::holds_alternative<ast::Cast>(source->node))
+    source = &source->operands.front();
+  if (!std::holds_alternative<ast::Literal>(source->node)) return std::nullopt;
+  const Result<Type> type = resolve_type_name(context, cast->type);
+  return type ? std::optional(*type) : std::nullopt;
+}
+
 }  // namespace
 
 void wrap_in_cast(const Catalog& catalog, TypeId type, ast::Expression& expression) {
   ast::Expression cast{.node = ast::Cast{make_type_name(catalog, type)}};
   cast.operands.push_back(std::move(expression));
   expression = std::move(cast);
+}
+
+void replace_dumped_domain_casts(const StatementContext& context, ast::Expression& expression) {
+  if (!context.is_loading_dump()) return;
+  visit_expressions(expression, [&](ast::Expression& node) {
+    const std::optional<Type> type = find_literal_cast_type(context, node);
+    if (!type || !type->is_domain()) return;
+    // Only the text of an array has the typmod applied.
+    if (type->typmod != kNoTypmod &&
+        !(is_array_type(type->domain) && is_untyped_literal(node.operands.front()))) {
+      return;
+    }
+    ast::TypeName& name = std::get<ast::Cast>(node.node).type;
+    const int position = name.position;
+    name = make_type_name(*context.catalog, type->id);
+    name.position = position;
+    if (name.schema.empty() && !is_built_in_type_name(name.name)) name.schema = kPublicNamespace;
+  });
+}
+
+std::map<int, TypeId> remove_dumped_row_casts(const StatementContext& context,
+                                              ast::Expression& expression) {
+  std::map<int, TypeId> types;
+  if (!context.is_loading_dump()) return types;
+  visit_expressions(expression, [&](ast::Expression& node) {
+    const std::optional<Type> type = find_literal_cast_type(context, node);
+    if (!type || check_not_row_type(*context.catalog, type->id)) return;
+    const auto* literal = std::get_if<ast::Literal>(&node.operands.front().node);
+    if (literal == nullptr || literal->kind != ast::Literal::Kind::kString) return;
+    node = ast::Expression(std::move(node.operands.front()));
+    types[node.position] = type->id;
+  });
+  return types;
 }
 
 bool reads_column(const ast::Expression& expression, std::string_view column_name) {

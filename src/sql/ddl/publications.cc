@@ -4,6 +4,7 @@
 #include "sql/catalog/catalog_codec.h"
 #include "sql/catalog/object_names.h"
 #include "sql/catalog/partitions.h"
+#include "sql/catalog/publication_renamings.h"
 #include "sql/catalog/published_table.h"
 #include "sql/ddl/dependencies.h"
 #include "sql/ddl/role_commands.h"
@@ -230,28 +231,6 @@ PublishedTable describe_table(const Catalog& catalog, const TableSchema& table) 
   return result;
 }
 
-// A consumer that lags can then continue under new_name. The old name stays valid for those changes
-// too, because a new publication can take it.
-Result<void> add_name_to_stored_versions(Transaction& transaction, std::string_view old_name,
-                                         const std::string& new_name) {
-  for (const ObjectId id : TRY(list_published_table_ids(transaction))) {
-    PublishedTable version = TRY(read_published_table(transaction, id));
-    std::vector<TablePublication>& entries = version.publications;
-    if (std::ranges::count(entries, old_name, &TablePublication::name) == 0) continue;
-    for (TablePublication alias : std::vector(entries)) {
-      if (alias.name != old_name) continue;
-      alias.name = new_name;
-      // An earlier publication of that name can have had another definition. The last entry of a
-      // name belongs to its newest holder.
-      std::erase_if(entries,
-                    [&](const TablePublication& entry) { return encode(entry) == encode(alias); });
-      entries.push_back(std::move(alias));
-    }
-    TRY(write_published_table(transaction, id, version));
-  }
-  return {};
-}
-
 // An option of the database.
 constexpr std::string_view kFullRecordingOptionName = "records_all_changes";
 
@@ -280,8 +259,8 @@ Result<void> define_publication(CatalogEditor& editor, const ast::DefinePublicat
   if (statement.owner_name) return check_owner(editor, *statement.owner_name);
   if (statement.new_name) {
     TRY(check_unused_name(editor.get_catalog(), *statement.new_name));
-    TRY(add_name_to_stored_versions(editor.get_transaction(), publication.name,
-                                    *statement.new_name));
+    TRY(add_name_to_stored_versions(editor.get_transaction(), editor.get_catalog(),
+                                    publication.name, *statement.new_name));
   }
   TRY(change_members(editor, statement, publication));
   publication.name = statement.new_name.value_or(publication.name);
@@ -358,11 +337,13 @@ Result<bool> update_published_table(CatalogEditor& editor, TableSchema& table) {
   if (const auto* stored_table = catalog.find_object<TableSchema>(table.id))
     table.published_table_id = stored_table->published_table_id;
   Transaction& transaction = editor.get_transaction();
-  if (table.published_table_id != 0 &&
-      encode_published_table(TRY(read_published_table(transaction, table.published_table_id))) ==
-          encode_published_table(description)) {
-    return table.published_events.bits != old_events.bits;
+  if (table.published_table_id != 0) {
+    const PublishedTable stored = TRY(read_published_table(transaction, table.published_table_id));
+    description.has_new_names = stored.has_new_names;
+    if (encode_published_table(stored) == encode_published_table(description))
+      return table.published_events.bits != old_events.bits;
   }
+  description.has_new_names = true;
   table.published_table_id = editor.allocate_id();
   TRY(write_published_table(transaction, table.published_table_id, description));
   return true;

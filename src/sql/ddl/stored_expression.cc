@@ -132,8 +132,15 @@ Result<bool> separate_ambiguous_literals(StatementContext& context, const Bindin
 Result<std::string> format_stored_expression(ast::Expression expression, StatementContext& context,
                                              const TableSchema* table, Type type,
                                              std::string_view clause) {
+  const std::map<int, TypeId> row_types = remove_dumped_row_casts(context, expression);
   BindingTrace trace;
   TRY(bind_row_expression(expression, context, table, type, clause, &trace));
+  // Without its cast, a literal can select another overload.
+  for (const auto& [position, row_type] : row_types) {
+    const auto literal = trace.literals.find(position);
+    if (literal == trace.literals.end() || literal->second.type.id != row_type)
+      TRY(check_not_row_type(*context.catalog, row_type));
+  }
   if (TRY(separate_ambiguous_literals(context, trace, expression))) {
     trace = {};
     TRY(bind_row_expression(expression, context, table, type, clause, &trace));
@@ -483,6 +490,7 @@ Result<std::string> format_default(StatementContext& context, Type type,
 
 Result<std::string> format_index_expression(StatementContext& context, const TableSchema& table,
                                             Type type, ast::Expression expression) {
+  replace_dumped_domain_casts(context, expression);
   return format_stored_expression(std::move(expression), context, &table, type, kIndexClause);
 }
 
@@ -511,6 +519,7 @@ Result<void> analyze_index_expressions(StatementContext& context, const TableSch
 Result<void> define_generation(StatementContext& context, TableSchema& table,
                                std::size_t column_index, ast::Expression expression) {
   ColumnSchema& column = table.columns[column_index];
+  replace_dumped_domain_casts(context, expression);
   TRY(format_stored_expression(expression, context, &table, column.type.get_base_type(),
                                kGenerationClause));
   if (must_refuse_as_mutable(

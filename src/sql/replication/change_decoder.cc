@@ -27,8 +27,10 @@ ChangeDecoder::ChangeDecoder(StatementContext& context, std::unique_ptr<OutputPl
   };
 }
 
-Result<void> ChangeDecoder::decode_record(Transaction& snapshot, const FeedRecord& record) {
+Result<void> ChangeDecoder::decode_record(Transaction& snapshot, const Catalog& catalog,
+                                          const FeedRecord& record) {
   if (tables_.size() > kMaxCachedTableCount) tables_.clear();
+  catalog_ = &catalog;
   record_ = record;
   lsn_ = record.begin_lsn + 1;
   has_output_ = false;
@@ -58,7 +60,14 @@ Result<void> ChangeDecoder::decode_record(Transaction& snapshot, const FeedRecor
 Result<const ChangeDecoder::CachedTable*> ChangeDecoder::load_table(Transaction& snapshot,
                                                                     ObjectId id) {
   if (const auto cached = tables_.find(id); cached != tables_.end()) return cached->second.get();
-  auto table = std::make_unique<const CachedTable>(TRY(read_published_table(snapshot, id)), id);
+  PublishedTable version = TRY(read_published_table(snapshot, id));
+  const auto* schema = catalog_->find_object<TableSchema>(version.table.id);
+  // A renaming gives each table of its publication a new version.
+  if (!version.has_new_names && (schema == nullptr || schema->published_table_id != id)) {
+    if (!legacy_renamings_) legacy_renamings_ = TRY(infer_legacy_renamings(snapshot, *catalog_));
+    apply_legacy_renamings(*legacy_renamings_, id, version);
+  }
+  auto table = std::make_unique<const CachedTable>(std::move(version), id);
   return tables_.emplace(id, std::move(table)).first->second.get();
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "sql/catalog/publication_renamings.h"
 #include "sql/replication/output_plugin.h"
 #include "sql/table/row_decoder.h"
 
@@ -19,8 +20,9 @@ class ChangeDecoder {
   ChangeDecoder& operator=(const ChangeDecoder&) = delete;
   ~ChangeDecoder() = default;
 
-  // Keeps only one change in memory at a time.
-  Result<void> decode_record(Transaction& snapshot, const FeedRecord& record);
+  // Keeps only one change in memory at a time. catalog must be that of snapshot.
+  Result<void> decode_record(Transaction& snapshot, const Catalog& catalog,
+                             const FeedRecord& record);
 
   // If set, it is called after each change, also one without a message.
   std::function<Result<void>()> handle_progress;
@@ -44,7 +46,11 @@ class ChangeDecoder {
   StatementContext& context_;
   std::unique_ptr<OutputPlugin> plugin_;
   absl::flat_hash_map<ObjectId, std::unique_ptr<const CachedTable>> tables_;
+  // Inferred for the first version that can precede one.
+  std::optional<std::vector<PublicationRenaming>> legacy_renamings_;
 
+  // Valid during decode_record.
+  const Catalog* catalog_ = nullptr;
   FeedRecord record_;
   // Of the next message.
   Lsn lsn_ = 0;

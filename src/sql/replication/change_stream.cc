@@ -92,7 +92,7 @@ class ChangeStream {
     }
     if (status_.sent_lsn >= end_lsn_) return false;
     TRY(read_feed_batch(*snapshot, status_.sent_lsn, [&](const FeedRecord& record) -> Result<bool> {
-      TRY(decoder_.decode_record(*snapshot, record));
+      TRY(decoder_.decode_record(*snapshot, *context_.catalog, record));
       status_.sent_lsn = record.end_lsn;
       TRY(count_step());
       return !has_ended_;

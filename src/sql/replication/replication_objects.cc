@@ -158,14 +158,15 @@ struct ChangeQuery {
     };
     const std::unique_ptr<Transaction> snapshot = TRY(context.independent_runner->begin({}));
     TRY(cursor.lease.read_owned_slot(*snapshot));
-    TRY(decoding_plugin.check_publications(*TRY(context.shared.catalogs.get_catalog(*snapshot))));
+    const auto catalog = TRY(context.shared.catalogs.get_catalog(*snapshot));
+    TRY(decoding_plugin.check_publications(*catalog));
     while (has_more()) {
       TRY(read_feed_batch(*snapshot, lsn, [&](const FeedRecord& record) -> Result<bool> {
         if (record.end_lsn > end_lsn) {
           end_lsn = lsn;
           return false;
         }
-        TRY(decoder.decode_record(*snapshot, record));
+        TRY(decoder.decode_record(*snapshot, *catalog, record));
         lsn = record.end_lsn;
         return has_more();
       }));

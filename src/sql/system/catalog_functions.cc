@@ -89,11 +89,11 @@ Result<Value> evaluate_get_indexdef(StatementContext& context, Arguments argumen
   if (!relation || relation->index == nullptr) return Value();
   IndexSchema schema = *relation->index;
   schema.predicate_sql =
-      TRY(format_visible_expression(context, schema.predicate_sql, relation->table));
+      TRY(format_visible_expression(context, schema.predicate_sql, *relation->table));
   for (IndexColumn& column : schema.columns) {
     if (!column.expression) continue;
     column.expression->sql =
-        TRY(format_visible_expression(context, column.expression->sql, relation->table));
+        TRY(format_visible_expression(context, column.expression->sql, *relation->table));
   }
   const IndexReference index{relation->table, &schema};
   const auto number =
@@ -118,8 +118,11 @@ Result<Value> evaluate_get_constraintdef(StatementContext& context, Arguments ar
   CheckConstraint check;
   if (constraint->check != nullptr) {
     check = *std::exchange(constraint->check, &check);
-    check.sql = TRY(format_visible_expression(context, check.sql, constraint->table));
-    if (constraint->domain != nullptr) {
+    if (constraint->domain == nullptr) {
+      check.sql = TRY(format_visible_expression(context, check.sql, *constraint->table));
+    } else {
+      check.sql = TRY(
+          format_visible_expression(context, check.sql, constraint->domain->make_value_table()));
       check.sql = TRY(format_domain_check(TRY(parse_expression(check.sql))));
     }
   }
@@ -337,7 +340,8 @@ Result<Value> evaluate_get_expr(StatementContext& context, Arguments arguments) 
   if (is_partition_bound(sql)) return arguments[0];
   if (arguments[1].get_integer() != 0) {
     const auto* table = context.catalog->find_object<TableSchema>(get_object_id(arguments[1]));
-    return make_value(TRY(format_visible_expression(context, sql, table)));
+    return make_value(TRY(table == nullptr ? format_visible_expression(context, sql)
+                                           : format_visible_expression(context, sql, *table)));
   }
   // Without a relation, it can be the list in pg_proc.proargdefaults.
   constexpr std::string_view kPrefix = "ROW(";

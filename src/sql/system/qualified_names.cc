@@ -10,7 +10,6 @@
 #include "sql/binder/view_upgrade.h"
 #include "sql/catalog/extensions.h"
 #include "sql/catalog/object_names.h"
-#include "sql/ddl/expression_rewrites.h"
 #include "sql/ddl/stored_expression.h"
 #include "sql/ddl/views.h"
 #include "sql/parser/format.h"
@@ -18,6 +17,7 @@
 #include "sql/parser/parser.h"
 #include "sql/system/catalog_listing.h"
 #include "sql/system/definitions.h"
+#include "sql/system/domain_array_casts.h"
 #include "sql/system/routine_definitions.h"
 #include "types/enum_type.h"
 
@@ -45,26 +45,6 @@ std::string qualify_signature(const StatementContext& context, const std::string
   const RoutineFormatter formatter(context, /*is_qualified=*/true);
   return formatter.format_routine_name(*routine) +
          (signature.ends_with(')') ? formatter.format_input_types(*routine) : "");
-}
-
-// A stored literal beside an array of a domain is an array of the base type. PostgreSQL has no
-// operator for that pair, so the column needs the same type.
-void cast_domain_arrays(const Catalog& catalog, const TableSchema& table, ast::Expression& call) {
-  const auto is_array_literal = [](const ast::Expression& operand) {
-    const auto* cast = std::get_if<ast::Cast>(&operand.node);
-    return cast != nullptr && cast->type.is_array && is_built_in_type_name(cast->type.name) &&
-           std::holds_alternative<ast::Literal>(operand.operands[0].node);
-  };
-  if (std::holds_alternative<ast::FunctionCall>(call.node) ||
-      std::ranges::none_of(call.operands, is_array_literal))
-    return;
-  for (ast::Expression& operand : call.operands) {
-    const auto* reference = std::get_if<ast::ColumnReference>(&operand.node);
-    const auto index = reference == nullptr ? std::nullopt : table.find_column(reference->column);
-    if (!index) continue;
-    const Type type = table.columns[*index].type;
-    if (type.is_domain() && is_array_type(type.id)) wrap_in_cast(catalog, type.id, operand);
-  }
 }
 
 struct TracedQuery {
@@ -168,12 +148,11 @@ std::string format_visible_type(const StatementContext& context, Type type) {
                      /*is_qualified=*/!is_type_visible(context, type.get_declared_id()));
 }
 
-Result<std::string> format_visible_expression(const StatementContext& context, std::string_view sql,
-                                              const TableSchema* table) {
+Result<std::string> format_visible_expression(const StatementContext& context,
+                                              std::string_view sql) {
   if (sql.empty() || can_read_stored_sql(context)) return std::string(sql);
   ast::Expression root = TRY(parse_stored_expression(sql));
   visit_expressions(root, [&](ast::Expression& expression) {
-    if (table != nullptr) cast_domain_arrays(*context.catalog, *table, expression);
     if (is_legacy_row_literal(*context.catalog, expression))
       expression = ast::Expression(std::move(expression.operands[0]));
     auto* call = std::get_if<ast::FunctionCall>(&expression.node);
@@ -200,6 +179,11 @@ Result<std::string> format_visible_expression(const StatementContext& context, s
     }
   });
   return format_qualified_expression(root);
+}
+
+Result<std::string> format_visible_expression(StatementContext& context, std::string_view sql,
+                                              const TableSchema& table) {
+  return format_visible_expression(context, TRY(cast_domain_arrays(context, table, sql)));
 }
 
 Result<std::string> format_view_query(StatementContext& context, const ViewSchema& view) {

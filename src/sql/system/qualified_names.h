@@ -22,9 +22,12 @@ namespace quorate {
                                                   const RelationEntry& relation);
 [[nodiscard]] std::string format_visible_type(const StatementContext& context, Type type);
 
-// sql is a stored expression, which can read the columns of table.
-Result<std::string> format_visible_expression(const StatementContext& context, std::string_view sql,
-                                              const TableSchema* table = nullptr);
+// sql is a stored expression.
+Result<std::string> format_visible_expression(const StatementContext& context,
+                                              std::string_view sql);
+// The same for one that can read the columns of table.
+Result<std::string> format_visible_expression(StatementContext& context, std::string_view sql,
+                                              const TableSchema& table);
 
 // Returns a query from which CREATE VIEW, without a column list or options, recreates view. Fails
 // with kFeatureNotSupported if it cannot hide a column that is newer than view.

@@ -5,6 +5,7 @@
 #include "sql/plan/privileges.h"
 #include "sql/system/catalog_listing.h"
 #include "sql/system/definitions.h"
+#include "sql/system/domain_array_casts.h"
 #include "sql/system/routine_definitions.h"
 #include "sql/system/system_catalog.h"
 #include "sql/system/table_builder.h"
@@ -288,8 +289,10 @@ Result<Value> evaluate_get_triggerdef(StatementContext& context, std::span<const
   if (table == nullptr) return Value();
   const auto trigger = std::ranges::find(table->triggers, id, &TriggerSchema::id);
   if (trigger == table->triggers.end()) return Value();
+  TriggerSchema schema = *trigger;
+  schema.condition_sql = TRY(cast_domain_arrays(context, *table, schema.condition_sql));
   return make_value(make_formatter(context).format_trigger(
-      *table, *trigger, arguments.size() == 2 && arguments[1].get_bool()));
+      *table, schema, arguments.size() == 2 && arguments[1].get_bool()));
 }
 
 void add_pg_trigger(SystemObjects& objects) {

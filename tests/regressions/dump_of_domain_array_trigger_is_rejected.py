@@ -1,6 +1,6 @@
-"""CLI11: PostgreSQL rejects the dump of three more comparisons of an array of a domain.
+"""CLI11: PostgreSQL rejected the dump of comparisons of an array of a domain.
 
-They are a trigger's WHEN, the CHECK of a domain, and a CHECK with a nested operator.
+They are a trigger's WHEN, the CHECK of a domain, and operands that are no plain columns.
 
 Needs the server of PostgreSQL 15. --control uses arrays of text.
 """
@@ -18,6 +18,17 @@ SCHEMA = """
     CREATE DOMAIN tag AS text;
     CREATE DOMAIN tag_list AS {element}[] CHECK (VALUE <> '{{}}');
     CREATE TABLE routes (tags {element}[], banned {element}[], CHECK (tags || '{{a}}' <> banned));
+    CREATE TYPE pallet AS (tags {element}[]);
+    CREATE FUNCTION list_tags() RETURNS {element}[] LANGUAGE sql AS 'SELECT NULL::{element}[]';
+    CREATE TABLE loads (
+        tags {element}[], banned {element}[], pallet pallet, tag {element},
+        is_empty boolean GENERATED ALWAYS AS (tags || banned = '{{}}') STORED,
+        CHECK (array_append(tags, 'a') <> banned), CHECK (coalesce(tags, '{{}}') <> banned),
+        CHECK (tags[1:2] NOT IN ('{{a}}', '{{b}}')), CHECK ((pallet).tags <> '{{}}'),
+        CHECK (ARRAY[tag] <> '{{a}}'), CHECK (list_tags() <> '{{}}'), CHECK (tags <> list_tags()),
+        CHECK (tags || '{{a}}' IS DISTINCT FROM '{{b}}'::{element}[]), CHECK ('a' <> ALL (tags)),
+        CHECK (CASE WHEN tag = 'a' THEN tags ELSE '{{b}}' END <> banned));
+    CREATE INDEX ON loads (tag) WHERE tags || banned @> '{{a}}';
     CREATE TABLE parcels (tags {element}[]);
     CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
     CREATE TRIGGER skipping BEFORE INSERT ON parcels

@@ -1,4 +1,4 @@
-"""After the upgrade, ON CONFLICT does not find a partial index on an array of a char(n) domain.
+"""After the upgrade, ON CONFLICT did not find a partial index on an array of a char(n) domain.
 
 The statement's literal now gets the domain's type modifier, and that of the old index does not.
 The script creates the index with the cast that release 0.4.0 stored. --control omits that cast.
@@ -19,9 +19,11 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         connection.execute(SCHEMA)
         connection.execute(INDEX if options.control else INDEX + "::bpchar[]")
         try:
-            connection.execute(UPSERT)
+            row_counts = [connection.execute(UPSERT).rowcount for _ in range(2)]
         except psycopg.errors.InvalidColumnReference as error:
             raise BugFound(f"expected the upsert to succeed, got 42P10: {error}") from error
+    if row_counts != [1, 0]:
+        raise BugFound(f"expected the row counts [1, 0], got {row_counts}")
 
 
 run_reproduction(reproduce_bug)
