@@ -26,7 +26,6 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 
 | Area | Observation |
 |---|---|
-| Clients | psycopg got `26000` with pipelines and timeouts of 2 to 10 ms. |
 | Clients | A writer once lost all its connections without exiting. |
 | Clients | Under pauses, 4 of about 4,200 connections to a host list were reset instead of passed on |
 | Schema | One insert got `23505` beside `RESTART WITH nextval + 1`, and not again in 1,500 restarts. Rotations of a small table on new connections needed over 100 attempts |
@@ -66,14 +65,12 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 - With all disks at 0.7 s per write, a restarted writer commits nothing for 30 s. Bulk loads over a shared link of 300 Mbit/s end epochs.
 - With waiting, a bulk insert with deferred keys takes three times as long as in 0.4.0. A fetch or `COPY TO` whose volatile function reads a changed row gets `40001`.
 - Beside a schema change without a change record, the feed can send a write with the new definition before one with the old.
--
 - With waiting, a one-shot `UPDATE` skips values of a `CYCLE` sequence. Senders of notifications that take 1.2 s run serially.
 - Of two concurrent `force-restart` commands, one can wait 60 s. `cluster verify` took over 100 s on 4,096 nearly empty segments.
 - With waiting, the first `FETCH` of a cursor whose condition updates a counter gets `40001` if another session has updated that counter since `DECLARE`.
 - With waiting, an autocommit function with 300,000 reads becomes a large transaction, and gets `40001`. `BEGIN; NOTIFY; SET TRANSACTION` gives `25001`.
 - A logical restore can attach another one of several identical foreign keys of a partition.
 - PostgreSQL rejects the dump of an identity sequence whose bounds or position exceed the type of its column.
-- `CHECK (a || b <> '{1.26}')` ignores the scale of the arrays' domain. The upgrade changes a default `'{3}'` of an array of an interval domain.
 - With two publications of different partition roots, a `TRUNCATE` of a middle table was once sent where PostgreSQL sends nothing.
 - With 2,000 partitions, `pg_dump -s` took 15 s and `TRUNCATE` 5 s on a busy machine.
 
@@ -87,7 +84,6 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 
 ## From reading the code
 
-- `LOCK TABLE` fixes a `REPEATABLE READ` snapshot early, unlike PostgreSQL.
 - With 9,000 sessions that read old snapshots at once, half got `57P03` on a healthy cluster. That was seen once.
 - A restart of a sequence misses an open insert of a value that its client had fetched before, unless a default, trigger or lock ties the table to it.
 - The bodies of temporary functions count towards no memory limit, nor does the sum of all sessions' prepared statements.

@@ -19,6 +19,8 @@ That `setval` gets `0A000`: it is either computed or a reset, and the first repe
 
 A position beyond all ranges stays open. The sequence repeats nothing then, but the client's own block can hold another connection's values. Refusing it would also refuse
 `setval(s, 1000000)` on any pooled connection that has last inserted a row, and the server receives the same statement in both cases.
+A second reader found no gap. Refusing only after `RETURNING` still hits every ORM, and only a commit for each value makes it the newest, which is `CACHE 1`.
+PostgreSQL 15 with `CACHE 32` gives the script's importer 21 and its rival 33, so its block overlaps too.
 
 ## Cost
 

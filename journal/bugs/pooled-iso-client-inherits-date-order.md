@@ -21,6 +21,10 @@ pgbouncer, and stored wrong dates. That was worse, because PostgreSQL 15 inherit
 
 Treating the text as a reset has the same defect: a writer cannot tell pgbouncer's bytes from a client's.
 
+A second reader tried a third way: keep the order, and report it in a spelling that marks it as unconfirmed for `COPY`. A prototype of the report alone showed that
+pgbouncer then stores that order as the client's own. Its later statements read `02/01/2027` day first also on a connection with the default order, where they now read it month first.
+That adds wrong dates, so it was undone. Marking the order without a report would refuse the `COPY` of the client that chose it, because pgbouncer sees no difference and sends that client no `SET`.
+
 ## Cost
 
 None.

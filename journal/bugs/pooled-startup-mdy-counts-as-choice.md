@@ -16,6 +16,9 @@ pgbouncer repeats the startup text in a `SET`, and `ISO,MDY` is also how it rest
 
 None was attempted, because the writer receives the same bytes in both cases.
 
+A second reader found that another reported spelling would separate the restored choice from the startup text. But pgbouncer sends any startup text `T` as `SET DateStyle='T';`,
+which is also how a client chooses that order. Ignoring it would refuse a documented choice, to protect a client that has named month first and gets month first.
+
 ## Test
 
 `tests/known_issues/pooled_startup_mdy_counts_as_choice.py` is expected to fail.

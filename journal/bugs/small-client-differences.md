@@ -18,6 +18,7 @@ The first five were missing cases. The restart for a lock counted as a re-execut
 They follow PostgreSQL. Each statement of a one-shot transaction starts the timer once, and once more after a restart for a lock or for the first turns of its rows.
 
 Two cases were not attempted, and remain in the script: a write between the fetches of a portal that calls a volatile routine, and the re-execution of `COPY (UPDATE ...) TO STDOUT`.
+Calling the routine ahead would hide that write from its queries, and a re-execution would have to withhold the output of `COPY`, which is streamed. Both fail without an effect.
 
 ## Cost
 

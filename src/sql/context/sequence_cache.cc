@@ -118,10 +118,9 @@ Result<bool> repeats_visible_value(SessionContext& context, const SequenceSchema
   const ExecutionState& execution = context.transaction_state.execution;
   const TransactionState& state = context.transaction_state;
   // Under READ COMMITTED, a later statement has another snapshot.
-  const bool may_use_table_later =
-      context.is_one_shot() || context.statement->caller != nullptr ||
-      ((state.status != TransactionStatus::kIdle || state.has_other_statement) &&
-       context.settings.get_isolation() != IsolationLevel::kReadCommitted);
+  const bool may_use_table_later = context.is_one_shot() || context.statement->caller != nullptr ||
+                                   (!state.is_only_statement && context.settings.get_isolation() !=
+                                                                    IsolationLevel::kReadCommitted);
   if (execution.snapshot_catalog == nullptr || !(execution.has_read_tables || may_use_table_later))
     return false;
   const std::optional<SequenceParameters> old_parameters =
@@ -152,6 +151,7 @@ Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequenc
   context_.used_trees.record_counter_read(parameters.counter_key);
   State& state = use_state(sequence.id);
   CounterLog& log = get_log(sequence, parameters);
+  TRY(confirm_logged_values(log, parameters, newest.schema_version));
   if (parameters.is_cyclic && context_.row_waiter != nullptr) {
     context_.row_waiter->declare_cyclic_keys();
     if (context_.row_waiter->is_in_statement() && !context_.is_one_shot())
@@ -202,7 +202,7 @@ Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequenc
     }
     value = range.next_value;
     record_taken_value(state, range.next_value, range.statement_number != statement_number_);
-    log.record_value(range.next_value);
+    log.record_value(range.next_value, {range.counter.generation, range.schema_version});
     if (--range.remaining_count > 0) range.next_value += range.parameters.increment;
   }
   // A one-shot snapshot can move past the inserts that follow a new value, except in a strong
@@ -264,6 +264,23 @@ void SequenceCache::record_unconfirmed_value(const SequenceSchema& sequence, Sta
       is_snapshot_counter(sequence, state.taken->parameters)) {
     state.unconfirmed_counter = state.taken->counter;
   }
+}
+
+// Discards the values of earlier executions if another session's setval has followed them. The
+// transaction to which this one has lost can have stored the same values as explicit keys.
+Result<void> SequenceCache::confirm_logged_values(CounterLog& log,
+                                                  const SequenceParameters& parameters,
+                                                  std::uint64_t schema_version) {
+  CounterLog::Origin* const origin = log.find_pending_origin();
+  if (origin == nullptr || origin->schema_version >= schema_version) return {};
+  const SequenceCounter counter =
+      TRY(read_counter(*TRY(context_.independent_runner->begin({})), parameters));
+  if (counter.generation == origin->generation) {
+    origin->schema_version = schema_version;
+  } else {
+    log.discard_pending_values();
+  }
+  return {};
 }
 
 // A value of CACHE 1 must follow those of the transactions to which this one has lost. So a lost

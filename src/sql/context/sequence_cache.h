@@ -166,6 +166,8 @@ class SequenceCache {
   Result<const VersionedCatalog*> update_newest_catalog(Transaction& transaction);
   Result<SequenceParameters> resolve_parameters(const SequenceSchema& sequence,
                                                 const VersionedCatalog& newest);
+  Result<void> confirm_logged_values(CounterLog& log, const SequenceParameters& parameters,
+                                     std::uint64_t schema_version);
   Result<void> preserve_order(CounterLog& log, const SequenceParameters& parameters,
                               const Range& range);
   void record_taken_value(State& state, std::int64_t value, bool may_be_outdated) const;

@@ -29,8 +29,9 @@ Result<std::optional<std::int64_t>> CounterLog::repeat_value() {
   return values_[next_value_index_++];
 }
 
-void CounterLog::record_value(std::int64_t value) {
+void CounterLog::record_value(std::int64_t value, Origin origin) {
   if (values_.size() == kMaxRepeatedValues) return;
+  if (values_.size() == count_values_before_assignment()) origin_ = origin;
   values_.push_back(value);
   ++next_value_index_;
 }

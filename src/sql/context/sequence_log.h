@@ -25,10 +25,22 @@ struct SequencePosition {
 // again: a second setval would give out values twice.
 class CounterLog {
  public:
+  // The generation of the counter from which a value comes, as of schema_version.
+  struct Origin {
+    std::uint64_t generation = 0;
+    std::uint64_t schema_version = 0;
+  };
+
   // Returns nullopt if this call of nextval is new. Fails with kSerializationFailure if it is new
   // and precedes a setval that has taken effect.
   Result<std::optional<std::int64_t>> repeat_value();
-  void record_value(std::int64_t value);
+  void record_value(std::int64_t value, Origin origin);
+
+  // Returns the oldest origin of the values after the last setval. Returns nullptr unless
+  // repeat_value would give one of them.
+  [[nodiscard]] Origin* find_pending_origin() {
+    return has_pending_assignment() || next_value_index_ == values_.size() ? nullptr : &origin_;
+  }
 
   // Returns false if this call of setval is new. Fails with kSerializationFailure if it has taken
   // effect with another position.
@@ -47,7 +59,7 @@ class CounterLog {
 
   // Makes the calls of nextval since the last setval new ones in the next execution.
   void discard_values_after_assignment() {
-    next_value_index_ = assignments_.empty() ? 0 : assignments_.back().preceding_value_count;
+    next_value_index_ = count_values_before_assignment();
     discard_pending_values();
   }
 
@@ -71,7 +83,13 @@ class CounterLog {
     std::size_t preceding_value_count = 0;
   };
 
+  [[nodiscard]] std::size_t count_values_before_assignment() const {
+    return assignments_.empty() ? 0 : assignments_.back().preceding_value_count;
+  }
+
   std::vector<std::int64_t> values_;
+  // That of the first value after the last assignment.
+  Origin origin_;
   std::vector<Assignment> assignments_;
   std::size_t next_value_index_ = 0;
   std::size_t next_assignment_index_ = 0;

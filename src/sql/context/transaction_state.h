@@ -96,6 +96,8 @@ struct TransactionState {
   bool has_other_statement = false;
   // The current batch has ended without a Sync.
   bool may_have_later_statement = false;
+  // The current statement is the whole transaction: no other precedes it or can follow.
+  bool is_only_statement = false;
   // All its statements have arrived, and neither their syntax nor a plan so far shows a write.
   bool has_only_queries = false;
   // Likewise, and there is only one. Its snapshot is then neither confirmed (W10) nor renewed.

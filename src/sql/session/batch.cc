@@ -103,6 +103,7 @@ Result<void> Batch::start_portal(Portal& portal) {
   state.has_other_statement |=
       std::exchange(state.has_statement, true) || (!portal.commits_at_sync && step_count_ > 1);
   state.may_have_later_statement = !ends_transaction_;
+  state.is_only_statement = is_standalone_ && !state.has_other_statement;
   return session_.executor.start_portal(portal, is_standalone_);
 }
 
