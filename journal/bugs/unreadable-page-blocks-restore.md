@@ -21,8 +21,7 @@ the steps of the repair. `cluster verify` still fails.
 ## Cost
 
 `--verify-only` applied no archived redo, and so accepted such a time. It now builds the pages that the logs write, and exits with 1. That reads the logs
-and most page files once more. It covers only as many pages as fit in an eighth of the memory, because a pass for each further part would read all
-logs again. The command says when it has omitted pages, and exits with 0 then.
+and most page files once more.
 
 ## Test
 

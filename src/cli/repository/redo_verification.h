@@ -5,7 +5,7 @@
 namespace quorate {
 
 // Applies the archived redo of source to the backup's pages, and fails if a restore would leave one
-// of them unreadable. It checks as many pages as fit in memory_bytes, and prints if any remain.
+// of them unreadable. It reads the logs once for each set of pages that fits in memory_bytes.
 Result<void> verify_archived_redo(const RestoreSource& source, std::size_t memory_bytes,
                                   ProgressPrinter& progress);
 
