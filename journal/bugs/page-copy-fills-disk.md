@@ -33,9 +33,17 @@ A node with too little space for a compaction waits for an operator, but keeps v
 ## Test
 
 `RocksDbStoreTest.LoadBelowTheMinimumFreeSpaceFailsAndCompactsTheStore`, and `tests/regressions/page_copy_fills_disk.py`, which needs root.
+`page_copy_waits_for_disk_reserve.py` simulates the free space instead, and so never skips. Release 0.4.0 fails it.
 
 The script first retained 16 MiB of log. Reading that took about 45 MiB for the WAL and a checkpoint, and so used the reserve although no page was copied. It now
 retains 1 MiB, and also requires that the copy ends once the disk has grown. The build without the fix still fails it.
 
 The regression script retains 1 MiB of each log instead of 16, so that only the copy needs space. With 16 MiB, the log entries alone use the reserve. A second reader
 showed that this remains, so the original workload is the expected failure `log_catch_up_uses_disk_reserve.py`.
+
+In that workload, the node took 20 MiB for its WAL and 17 MiB for a checkpoint, and left 22 of the reserved 32 MiB. That is about twice `log_retention_mb`. No fix was made:
+
+| Option | Result |
+|---|---|
+| Refuse entries within the reserve | Rejected without code. A node votes only once it has read them, so a nearly full disk would count as a failed node |
+| Delete the spare WAL files | Rejected without code. They are at most 256 MiB, and let the WAL continue on a full disk |
