@@ -5,7 +5,7 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 
 - `move_node_on_partitioned_node.py`, `force_restart_on_both_sides.py`, `removed_nodes_revive_old_membership.py`
 - `undeclared_rollback_revives_discarded_commit.py`
-- `salvage_repeats_value_of_short_sequence.py`
+- `dump_after_salvage_repeats_value_of_short_sequence.py`
 - `dump_of_old_view_has_unknown_option.py`, `dump_refuses_grouped_natural_join.py`
 - `upgrade_keeps_faulty_definitions.py`
 - `restored_view_reads_system_table.py`
@@ -14,7 +14,6 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `read_committed_readers_see_opposite_orders.py`
 - `pooled_iso_client_inherits_date_order.py`, `pooled_startup_mdy_counts_as_choice.py`
 - `computed_sequence_block_overlaps_other_range.py`
-- `salvage_backup_without_writer_repeats_sequence_value.py`
 - `polling_without_sleep_never_ends.py`
 - `log_catch_up_uses_disk_reserve.py`
 - `retry_reservation_deadlocks_with_lock_holder.py`

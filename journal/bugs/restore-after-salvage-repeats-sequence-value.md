@@ -14,20 +14,21 @@ In the restored cluster, `nextval` returns the id of a kept row, if no SQL conne
 
 ## Fix
 
-If the cluster has had a forced restart, a backup first opens an SQL session, so it includes the advanced counters.
-
-This is open if no writer has accepted a connection from the salvage to the backup. The backup then prints a warning.
+A storage node adds a marker page with the id of the last salvage to a full backup (B14). A volume without a salvage of its own reads that page, and
+advances its sequences unless the id beside the counters is the same. The page is part of the verified page files, so the restore is unchanged.
 
 | Option | Result |
 |---|---|
+| The backup first opens an SQL session | The first fix. It left the bug open while no writer ran, and is removed |
 | Refuse a backup without a writer | Rejected without code. Salvaged data can be the only copy |
 | Writers advance the sequences when they start | Rejected without code. It also needs a writer, and races with the backup |
-| The restore writes a marker page if the repository's `history_id` is not 0 | Not tried. It would close the gap, but needs a new reserved page, and each connection would read it |
+| The restore writes the marker if the repository's `history_id` is not 0 | Rejected without code. That id does not tell a salvage from another forced restart |
 
 ## Cost
 
-After any forced restart, a backup that reaches no writer starts at least 10 s later.
+One reserved page, which each new connection reads from the cache.
 
 ## Test
 
-`tests/regressions/restore_after_salvage_repeats_sequence_value.py`. `tests/known_issues/salvage_backup_without_writer_repeats_sequence_value.py` is expected to fail.
+`tests/regressions/restore_after_salvage_repeats_sequence_value.py` and `salvage_backup_without_writer_repeats_sequence_value.py`. Both also repair a
+replica of the restored cluster, and restore its backup.

@@ -18,10 +18,8 @@ need not follow a commit that its client has seen on another writer. That holds 
 
 A forced restart with fewer than three intact replicas of some log has a flag in its id. Each new session compares the last such id
 with one that is stored beside the counters. If they differ, one transaction advances every sequence and stores the id. It skips 2^25
-values, or 1/64 of those that remain for the sequence and for the integer columns whose defaults use it.
-
-This is a margin, and not a proof. A kept entry is about 1 s ahead of the lost reservations at most (S4). A `setval` in that second, or a short
-sequence that used over 1/64 of its remaining values in it, can still repeat a value. The manual says so.
+values, or 4,096 ranges of a larger `CACHE`. This is a margin, and not a proof: a kept entry is about 1 s ahead of the lost reservations at most (S4).
+A [short sequence](salvage-repeats-value-of-short-sequence.md) cannot afford it.
 
 | Option | Result |
 |---|---|

@@ -6,6 +6,8 @@
 
 #include "runtime/completion_waiter.h"
 #include "runtime/file.h"
+#include "txn/internal_trees.h"
+#include "txn/last_salvage.h"
 
 namespace quorate {
 namespace {
@@ -14,7 +16,24 @@ constexpr Duration kExpiryInterval = std::chrono::seconds(1);
 constexpr std::size_t kEntryBytesPerLog = std::size_t{1} << 20U;
 constexpr std::size_t kEntryBytesPerReply = std::size_t{16} << 20U;
 
-Result<ReadPagesReply> create_pages_reply(const PageScan& scan) {
+// B14. Only a full backup has the marker, so that a chain has one revision of it.
+std::optional<CopiedPage> create_salvage_marker(const ForcedRestartList& restarts,
+                                                const ReadPagesRequest& request) {
+  const std::optional<std::uint64_t> salvage_id = find_last_salvage_id(restarts);
+  if (!salvage_id || request.since != Snapshot()) return std::nullopt;
+  // A repair copies only the pages whose origin is outside the empty snapshot.
+  const auto& indexes = request.required.indexes;
+  const auto* const highest = std::ranges::max_element(indexes);
+  if (*highest == 0) return std::nullopt;
+  const std::string image = encode_salvage_marker(*salvage_id);
+  const EntryId origin{static_cast<Slot>(highest - indexes.data()), *highest};
+  return CopiedPage{
+      kSalvageMarkerTree,
+      encode(PageRevision{.version = 1, .origin = origin, .is_image = true, .redo = image})};
+}
+
+Result<ReadPagesReply> create_pages_reply(const std::optional<CopiedPage>& marker,
+                                          const PageScan& scan) {
   if (!scan.damaged_ranges.empty()) {
     return make_error(ErrorCode::kDataCorrupted, "page {:x} is damaged",
                       fmt::underlying(scan.damaged_ranges.front().first));
@@ -24,6 +43,11 @@ Result<ReadPagesReply> create_pages_reply(const PageScan& scan) {
     const std::string_view history = stored.history;
     pages.push_back(
         {stored.page, compact_histories({&history, 1}, {.horizon = make_unbounded_snapshot()})});
+  }
+  if (marker && scan.range.first <= marker->page && marker->page <= scan.range.last) {
+    // A restored volume can store the marker of an earlier salvage.
+    std::erase_if(pages, [&](const CopiedPage& page) { return page.page == marker->page; });
+    pages.insert(std::ranges::lower_bound(pages, marker->page, {}, &CopiedPage::page), *marker);
   }
   return ReadPagesReply{PageBlock::compress_value(pages), scan.range.last, scan.byte_count};
 }
@@ -175,10 +199,12 @@ Result<BackupReply> BackupSource::create_reply(const ReadPagesRequest& request) 
                       "segment {} is not checkpointed through the start of the backup", segment);
   }
   const MembershipVersion version = node_.get_placement().get_version();
+  const std::optional<CopiedPage> marker =
+      create_salvage_marker(node_.get_history_guard().get_forced_restarts(), request);
   ReadPagesReply reply = TRY(wait_for_completion<ReadPagesReply>([&](auto completion) {
-    database.scan_pages<ReadPagesReply>({request.first_page, get_last_page(segment)},
-                                        ReadPagesRequest::kScanBytes, create_pages_reply,
-                                        std::move(completion), request.since);
+    database.scan_pages<ReadPagesReply>(
+        {request.first_page, get_last_page(segment)}, ReadPagesRequest::kScanBytes,
+        std::bind_front(create_pages_reply, marker), std::move(completion), request.since);
   }));
   // M6: under a later membership, the segment may have been erased during the scan.
   if (version == node_.get_placement().get_version()) return reply;

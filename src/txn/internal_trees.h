@@ -22,6 +22,8 @@ constexpr TreeId get_spilled_page_tree(std::uint8_t slot, std::size_t list_index
 inline constexpr TreeId kMembershipTree{(std::uint64_t{1} << 32U) + 4};
 // Always empty. See fence_locked_tables.
 inline constexpr TreeId kTableLockFenceTree{(std::uint64_t{1} << 32U) + 5};
+// See last_salvage.h. No transaction writes it.
+inline constexpr TreeId kSalvageMarkerTree{(std::uint64_t{1} << 32U) + 6};
 // Always empty. A commit that marks a schema change of it waits for every writer, and aborts
 // nothing. No rollback to a savepoint may follow the mark.
 inline constexpr TreeId kBarrierTree = get_system_tree(2);

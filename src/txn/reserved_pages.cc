@@ -34,6 +34,7 @@ constexpr auto kReservedRanges = std::to_array<ReservedRange>({
     {kSpilledPageTree},
     {kMembershipTree},
     {kTableLockFenceTree},
+    {kSalvageMarkerTree},
     {kLaneCountTree},
     {kLanePositionTree},
     {kFeedHeaderTree},

@@ -4,7 +4,6 @@
 #include <thread>
 
 #include "cli/backup/progress.h"
-#include "cli/client/maintenance_session.h"
 #include "cli/repository/archiver.h"
 #include "cli/repository/optional_read.h"
 #include "cli/repository/restore_point.h"
@@ -34,7 +33,6 @@ class VolumeBackup {
         stop_(std::move(stop)) {}
 
   Result<void> run() {
-    TRY(connect_after_forced_restart());
     const BackupNumber number = TRY(repository_.choose_backup_number(lock_));
     const Duration scan_interval = Duration(std::chrono::seconds(1)) *
                                    ReadPagesRequest::kScanBytes /
@@ -88,22 +86,6 @@ class VolumeBackup {
   }
 
  private:
-  // The first session after a salvage advances the sequences (sql/context/salvaged_sequences.h). A
-  // restored cluster has no list of forced restarts, so the backup has to include that commit.
-  Result<void> connect_after_forced_restart() {
-    if (TRY(wait_for_status({})).nodes.front().description.history_id == 0) return {};
-    std::vector<std::string> dsns;
-    for (const NodeConfig& writer : get_nodes(client_.get_config(), NodeRole::kWriter)) {
-      dsns.push_back(format_dsn(client_.get_config(), {&writer, 1}));
-    }
-    if (dsns.empty() || !open_any_maintenance_session(dsns)) {
-      progress_.print_line(
-          "warning: the cluster has had a forced restart, and no writer accepts a connection. If "
-          "none has since a salvage, a restore of this backup can repeat sequence values");
-    }
-    return {};
-  }
-
   // Also returns the initial headers of the HistoryTracker.
   Result<std::pair<BackupStart, LogHeaders>> start_or_resume(BackupNumber number) {
     // Also measures the lead of this machine's clock. If the archive were behind these entries, it

@@ -21,9 +21,10 @@ namespace {
 constexpr std::string_view kSalvageKey = "salvage";
 // A kept entry is about 1 s ahead of a lost reservation at most (S4). This covers the spare ranges
 // of 16 writers.
-constexpr std::int64_t kMaxSkippedValueCount =
-    16 * SpareSequenceRanges::kRangeCount * SpareSequenceRanges::kRangeSize;
-// A short sequence loses at most this fraction of its remaining values.
+constexpr std::int64_t kMarginRangeCount = 16 * SpareSequenceRanges::kRangeCount;
+// A sequence is short unless this many margins remain.
+constexpr std::int64_t kMinRemainingMarginCount = 8;
+// A short sequence loses this fraction of its remaining values.
 constexpr std::int64_t kRemainingValueDivisor = 64;
 
 Result<void> advance_sequence(Transaction& transaction, const Catalog& catalog,
@@ -31,25 +32,33 @@ Result<void> advance_sequence(Transaction& transaction, const Catalog& catalog,
   const SequenceParameters parameters = get_sequence_parameters(catalog, sequence);
   SequenceCounter counter = TRY(read_counter(transaction, parameters));
   const Result<std::int64_t> next_value = get_next_value(parameters, counter, sequence.name);
-  // An exhausted sequence repeats no value.
+  // A sequence that gives no value repeats none.
   if (!next_value) return {};
   const SequenceParameters usable = TRY(narrow_to_columns(catalog, sequence, parameters));
   const absl::int128 limit = parameters.increment > 0 ? usable.maximum : usable.minimum;
   const absl::int128 remaining_count = (limit - *next_value) / parameters.increment + 1;
-  const absl::int128 skipped_count =
-      std::min<absl::int128>(remaining_count / kRemainingValueDivisor, kMaxSkippedValueCount);
-  if (skipped_count <= 0) return {};
-  advance_counter(parameters, *next_value, static_cast<std::int64_t>(skipped_count), counter);
+  const absl::int128 margin =
+      absl::int128(kMarginRangeCount) *
+      std::max(parameters.cache_size.value_or(1), SpareSequenceRanges::kRangeSize);
+  const bool is_short = remaining_count < margin * kMinRemainingMarginCount;
+  const absl::int128 skipped_count = is_short ? remaining_count / kRemainingValueDivisor : margin;
+  if (skipped_count > 0) {
+    advance_counter(parameters, *next_value, static_cast<std::int64_t>(skipped_count), counter);
+  }
+  // A cyclic sequence does not promise unique values.
+  if (is_short && !parameters.is_cyclic) {
+    counter.mark_position_unknown();
+    spdlog::warn(R"(after the salvage, nextval of sequence "{}"."{}" fails until a setval)",
+                 catalog.get_namespace_of(sequence.id), sequence.name);
+  }
   return write_counter(transaction, parameters, counter);
 }
 
-}  // namespace
-
-Result<void> advance_salvaged_sequences(TransactionRunner& runner, CatalogCache& catalogs) {
-  const std::optional<std::uint64_t> salvage_id = find_last_salvage_id(*TRY(runner.begin({})));
+Result<void> advance_sequences_once(TransactionRunner& runner, CatalogCache& catalogs) {
+  const std::optional<std::uint64_t> salvage_id = TRY(read_last_salvage_id(*TRY(runner.begin({}))));
   if (!salvage_id) return {};
   const std::string encoded_id = encode(*salvage_id);
-  Result<void> result = runner.run_one_shot({}, [&](Transaction& transaction) -> Result<void> {
+  return runner.run_one_shot({}, [&](Transaction& transaction) -> Result<void> {
     if (TRY(transaction.get(kSequenceTree, kSalvageKey, ReadMode::kSnapshot)) == encoded_id)
       return {};
     const std::shared_ptr<const Catalog> catalog = TRY(catalogs.get_catalog(transaction));
@@ -59,6 +68,12 @@ Result<void> advance_salvaged_sequences(TransactionRunner& runner, CatalogCache&
     }
     return transaction.put(kSequenceTree, kSalvageKey, encoded_id);
   });
+}
+
+}  // namespace
+
+Result<void> advance_salvaged_sequences(TransactionRunner& runner, CatalogCache& catalogs) {
+  Result<void> result = advance_sequences_once(runner, catalogs);
   if (result || result.error()->code != ErrorCode::kDataCorrupted)
     return convert_unknown_outcome(std::move(result));
   // A damaged counter must not keep clients from reading the salvaged tables.

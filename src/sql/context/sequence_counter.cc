@@ -65,6 +65,15 @@ Result<void> write_counter(Transaction& transaction, const SequenceParameters& p
 Result<std::int64_t> get_next_value(const SequenceParameters& parameters,
                                     const SequenceCounter& counter,
                                     std::string_view sequence_name) {
+  if (counter.is_position_unknown()) [[unlikely]] {
+    Failure failure = make_error(
+        ErrorCode::kObjectNotInPrerequisiteState,
+        R"(nextval: the position of sequence "{}" is unknown after a salvage)", sequence_name);
+    failure.value()->detail =
+        "Stored rows can have later values, and too few values remain to skip those.";
+    failure.value()->hint = "Move the sequence beyond its stored values with setval.";
+    return failure;
+  }
   const absl::int128 value =
       absl::int128(counter.last_value) + (counter.is_called ? parameters.increment : 0);
   const bool is_ascending = parameters.increment > 0;

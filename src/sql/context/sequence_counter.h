@@ -47,10 +47,19 @@ struct SequenceCounter {
   std::int64_t last_value = 0;
   // False if last_value has not been given out.
   bool is_called = false;
-  // Counts the calls of setval.
+  // Each setval increments it.
   std::uint64_t generation = 0;
 
+  // A generation with all these bits says that the values after last_value may be in use. The next
+  // increment clears them.
+  static constexpr std::uint64_t kUnknownPositionMask = (std::uint64_t{1} << 48U) - 1;
+
   bool operator==(const SequenceCounter&) const = default;
+
+  void mark_position_unknown() { generation |= kUnknownPositionMask; }
+  [[nodiscard]] bool is_position_unknown() const {
+    return (generation & kUnknownPositionMask) == kUnknownPositionMask;
+  }
 };
 
 Result<SequenceCounter> read_counter(Transaction& transaction, const SequenceParameters& parameters,
@@ -58,7 +67,8 @@ Result<SequenceCounter> read_counter(Transaction& transaction, const SequencePar
 Result<void> write_counter(Transaction& transaction, const SequenceParameters& parameters,
                            const SequenceCounter& counter);
 
-// Returns the value after counter. Fails with kSequenceLimitExceeded.
+// Returns the value after counter. Fails with kSequenceLimitExceeded, or with
+// kObjectNotInPrerequisiteState if its position is unknown.
 Result<std::int64_t> get_next_value(const SequenceParameters& parameters,
                                     const SequenceCounter& counter, std::string_view sequence_name);
 
