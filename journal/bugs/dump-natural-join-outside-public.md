@@ -14,8 +14,8 @@ A common table hid the new columns, and cannot capture a qualified name.
 
 ## Fix
 
-A subquery of the old columns replaces the name itself. A view that also relies on the primary key in `GROUP BY` is
-still refused.
+A subquery of the old columns replaces the name itself. If the view also relies on the primary key in `GROUP BY`,
+the table stays, and each new column gets a unique alias. Such a view is still refused if that column also shifts the aliases of a join.
 
 ## Cost
 
@@ -23,4 +23,5 @@ None.
 
 ## Test
 
-`test_dump_restores_definitions` in `tests/clients/test_pg_dump.py`.
+`test_dump_restores_definitions` in `tests/clients/test_pg_dump.py`, and `tests/regressions/dump_refuses_grouped_natural_join.py`.
+`tests/known_issues/dump_refuses_aliased_natural_join.py` is expected to fail.

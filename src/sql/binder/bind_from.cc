@@ -123,6 +123,7 @@ class FromBinder {
     if (!item.alias.name.empty()) {
       result.tables[0].name = item.alias.name;
       TRY(rename_columns(item.alias, result.tables[0].columns));
+      if (state_.trace != nullptr && state_.trace->omits_alias_uses) return result;
       for (std::size_t index = 0; index < item.alias.column_names.size(); ++index) {
         state_.record_column_use(result.tables[0].columns[index].slot);
       }

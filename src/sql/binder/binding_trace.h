@@ -54,6 +54,8 @@ struct BindingTrace {
   bool widens_null_if = false;
   // An input: upgrade_view_sql is testing the query, and need not test its views in advance.
   bool is_upgrade_test = false;
+  // An input: used_slots omits the positional aliases.
+  bool omits_alias_uses = false;
 
   std::vector<RelationName> relation_names;
   // By position, the namespaces of those relations, and of user types outside such views.

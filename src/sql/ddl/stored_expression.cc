@@ -18,6 +18,7 @@
 #include "types/cast.h"
 #include "types/enum_type.h"
 #include "types/key_encoding.h"
+#include "types/representation.h"
 #include "types/wire_format.h"
 
 namespace quorate {
@@ -40,10 +41,9 @@ bool is_redundant_boolean_cast(const ast::Expression& expression) {
 // Gives each string literal the type and value that it has now, so that neither a later change of
 // a column's type nor the time zone and clock of another session can reinterpret it.
 Result<void> freeze_literals(StatementContext& context, ast::Expression& expression,
-                             const BindingTrace& trace, bool is_cast = false) {
+                             const BindingTrace& trace, const ast::Cast* cast = nullptr) {
   for (ast::Expression& operand : expression.operands) {
-    TRY(freeze_literals(context, operand, trace,
-                        std::holds_alternative<ast::Cast>(expression.node)));
+    TRY(freeze_literals(context, operand, trace, std::get_if<ast::Cast>(&expression.node)));
   }
   if (is_redundant_boolean_cast(expression)) {
     expression = ast::Expression(std::move(expression.operands[0]));
@@ -67,8 +67,12 @@ Result<void> freeze_literals(StatementContext& context, ast::Expression& express
     *literal = {.kind = ast::Literal::Kind::kBoolean, .integer = value.get_bool() ? 1 : 0};
     return {};
   }
+  // Renames, drops and dumps recognize the name of an object only by a cast to its built-in type.
+  const bool is_object_name =
+      is_oid_type(type.id) || type.id == TypeId::kRegproc || type.id == TypeId::kRegprocedure;
+  if (cast != nullptr && (!is_object_name || is_built_in_type_name(cast->type.name))) return {};
   // The fields of an interval type take part in reading it, and the added cast would have none.
-  if (is_cast || (type.id == TypeId::kInterval && type.typmod != kNoTypmod)) return {};
+  if (type.id == TypeId::kInterval && type.typmod != kNoTypmod) return {};
   // Stored SQL cannot name the row type of a table. The routine that takes the literal gives it.
   if (!check_not_row_type(*context.catalog, type.id)) return {};
   wrap_in_cast(*context.catalog, type.id, expression);

@@ -16,6 +16,8 @@ constexpr int kMaxDepth = 4;
 
 Result<void> DomainChecker::check_value(StatementContext& context, TypeId type,
                                         const Value& value) {
+  // A stored composite value has an unchecked NULL in each field that a routine has not assigned.
+  if (value.is_null() && context.is_restoring()) return {};
   if (is_array_type(type)) {
     for (const Value& element : value.is_null() ? std::span<const Value>() : value.get_array()) {
       yield_if_slice_expired();

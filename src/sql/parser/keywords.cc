@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
+#include <fmt/format.h>
 #include <pg_query.h>
 #include <pg_query/pg_query.pb-c.h>
 
@@ -204,6 +205,38 @@ std::map<int, int> find_only_keywords(std::string_view statement) {
       positions[get_position(index + 1)] = get_position(index);
   }
   return positions;
+}
+
+std::map<int, std::string> complete_column_aliases(
+    std::string_view statement, const std::map<int, std::vector<std::string>>& column_names) {
+  std::vector<Token> tokens;
+  call_in_background_if(statement.size() > kMaxForegroundTextBytes,
+                        [&] { tokens = scan_tokens(statement); });
+  const auto get_position = [&](std::size_t index) {
+    return static_cast<int>(tokens[index].text.data() - statement.data()) + 1;
+  };
+  const auto has_text = [&](std::size_t index, std::string_view text) {
+    return index < tokens.size() && tokens[index].text == text;
+  };
+  std::map<int, std::string> replacements;
+  for (std::size_t index = 0; index < tokens.size(); ++index) {
+    const auto entry = column_names.find(get_position(index));
+    if (entry == column_names.end()) continue;
+    while (has_text(index + 1, "."))
+      index += 2;
+    ++index;
+    if (index < tokens.size() && tokens[index].kind == PG_QUERY__TOKEN__AS) ++index;
+    std::span<const std::string> names = entry->second;
+    const bool has_list = has_text(index + 1, "(");
+    for (; !names.empty() && has_list && !has_text(index + 1, ")"); index += 2) {
+      names = names.subspan(1);
+    }
+    if (index >= tokens.size() || names.empty()) continue;
+    replacements[get_position(index)] =
+        fmt::format("{}{}{}{}", tokens[index].text, has_list ? ", " : " (", fmt::join(names, ", "),
+                    has_list ? "" : ")");
+  }
+  return replacements;
 }
 
 std::string cast_calls(std::string_view statement, const std::map<int, std::string>& type_names) {

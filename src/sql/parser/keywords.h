@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace quorate {
 
@@ -55,6 +56,12 @@ struct SplitText {
 // positions, and with SELECT * FROM instead of a TABLE before it.
 [[nodiscard]] std::string simplify_relation_names(std::string_view statement,
                                                   const std::set<int>& positions);
+
+// column_names has an alias for each column of some relations, by the position of the relation's
+// name, which a table alias must follow. Returns the replacements for replace_column_references
+// that add those column aliases which statement lacks.
+[[nodiscard]] std::map<int, std::string> complete_column_aliases(
+    std::string_view statement, const std::map<int, std::vector<std::string>>& column_names);
 
 // Returns whether the last token of expression closes its first parenthesis.
 [[nodiscard]] bool ends_with_first_group(std::string_view expression);

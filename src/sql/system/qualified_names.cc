@@ -69,12 +69,16 @@ bool has_same_columns(StatementContext& context, std::string_view sql, const Vie
   return current && current->trace.used_slots == trace.used_slots;
 }
 
-// Returns, by position, the replacements that turn each relation which has gained columns since the
-// creation of view into a subquery of its old columns.
-std::map<int, std::string> format_old_relations(const Catalog& catalog, const ViewSchema& view,
-                                                std::string_view sql, const BindingTrace& trace) {
-  const std::map<int, int> only_positions = find_only_keywords(sql);
-  std::map<int, std::string> replacements;
+// A relation in the FROM clause of a view that has gained columns since the creation of that view.
+struct WidenedRelation {
+  BindingTrace::RelationName name;
+  RelationEntry entry;
+  std::span<const ColumnSchema> old_columns;
+};
+
+std::vector<WidenedRelation> list_widened_relations(const Catalog& catalog, const ViewSchema& view,
+                                                    const BindingTrace& trace) {
+  std::vector<WidenedRelation> relations;
   for (const BindingTrace::RelationName& name : trace.relation_names) {
     const auto dependency = std::ranges::find(view.dependencies, name.id);
     const std::optional<RelationEntry> relation = find_relation_entry(catalog, name.id);
@@ -83,32 +87,83 @@ std::map<int, std::string> format_old_relations(const Catalog& catalog, const Vi
     const auto first_new = std::ranges::lower_bound(
         columns, view.column_id_limits[dependency - view.dependencies.begin()], {},
         &ColumnSchema::id);
-    if (first_new == columns.end()) continue;
+    if (first_new != columns.end())
+      relations.push_back({name, *relation, {columns.begin(), first_new}});
+  }
+  return relations;
+}
+
+// Returns, by position, the replacements that turn each of relations into a subquery of its old
+// columns.
+std::map<int, std::string> format_old_relations(const Catalog& catalog, std::string_view sql,
+                                                std::span<const WidenedRelation> relations) {
+  const std::map<int, int> only_positions = find_only_keywords(sql);
+  std::map<int, std::string> replacements;
+  for (const auto& [name, entry, old_columns] : relations) {
     const bool has_only = only_positions.contains(name.position);
     if (has_only) replacements[only_positions.at(name.position)] = "";
-    replacements[name.position] =
-        fmt::format("(SELECT {} FROM {}{}) {}", format_column_names({columns.begin(), first_new}),
-                    has_only ? "ONLY " : "", format_relation_id(catalog, name.id),
-                    name.has_alias ? "" : quote_identifier(relation->name));
+    replacements[name.position] = fmt::format(
+        "(SELECT {} FROM {}{}) {}", format_column_names(old_columns), has_only ? "ONLY " : "",
+        format_relation_id(catalog, name.id), name.has_alias ? "" : quote_identifier(entry.name));
   }
   return replacements;
 }
 
+// Returns, by position, the replacements that give a unique alias to each new column of relations.
+std::map<int, std::string> format_new_column_aliases(const Catalog& catalog, std::string_view sql,
+                                                     std::span<const WidenedRelation> relations) {
+  std::map<int, std::string> replacements;
+  std::map<int, std::vector<std::string>> column_names;
+  std::size_t new_column_count = 0;
+  for (const auto& [name, entry, old_columns] : relations) {
+    std::vector<std::string> aliases;
+    for (const ColumnSchema& column : entry.columns) {
+      aliases.push_back(aliases.size() < old_columns.size()
+                            ? quote_identifier(column.name)
+                            : fmt::format("unused_column_{}", ++new_column_count));
+    }
+    if (name.has_alias) {
+      column_names[name.position] = std::move(aliases);
+    } else {
+      replacements[name.position] =
+          fmt::format("{} {} ({})", format_relation_id(catalog, name.id),
+                      quote_identifier(entry.name), fmt::join(aliases, ", "));
+    }
+  }
+  replacements.merge(complete_column_aliases(sql, column_names));
+  return replacements;
+}
+
+// Returns the columns that the names and wildcards of sql stand for.
+Result<std::vector<plan::Slot>> list_named_slots(StatementContext& context, std::string_view sql,
+                                                 const ViewSchema& view) {
+  BindingTrace trace{.omits_alias_uses = true};
+  TRY(bind_statement(*TRY(parse_query(sql)), context, {}, &trace, &view));
+  return std::move(trace.used_slots);
+}
+
 Result<std::string> hide_new_columns(StatementContext& context, const ViewSchema& view,
                                      std::string_view sql, const BindingTrace& trace) {
-  std::map<int, std::string> replacements =
-      format_old_relations(*context.catalog, view, sql, trace);
-  // The column of a subquery cannot be qualified by a schema, which these replacements remove.
+  const Catalog& catalog = *context.catalog;
+  const std::vector<WidenedRelation> relations = list_widened_relations(catalog, view, trace);
+  // The column of a subquery or alias cannot be qualified by a schema, which these replacements
+  // remove.
   const Result<TracedQuery> expanded =
       trace_view_query(context, replace_column_references(sql, trace.column_references), &view);
-  if (expanded && expanded->trace.used_slots == trace.used_slots) {
-    replacements.insert(trace.column_references.begin(), trace.column_references.end());
-  }
-  std::string new_sql = replace_column_references(sql, replacements);
+  const auto apply_replacements = [&](std::map<int, std::string> replacements) {
+    if (expanded && expanded->trace.used_slots == trace.used_slots)
+      replacements.insert(trace.column_references.begin(), trace.column_references.end());
+    return replace_column_references(sql, replacements);
+  };
+  std::string new_sql = apply_replacements(format_old_relations(catalog, sql, relations));
   const Result<TracedQuery> replaced = trace_view_query(context, new_sql, &view);
   if (replaced && has_same_columns(context, new_sql, view, replaced->trace)) return new_sql;
-  // GROUP BY cannot rely on the primary key of a table that a subquery has replaced, and no
-  // subquery replaces a function.
+  // GROUP BY cannot rely on the primary key of a table that a subquery has replaced.
+  new_sql = apply_replacements(format_new_column_aliases(catalog, sql, relations));
+  const auto new_slots =
+      list_named_slots(context, new_sql, {.syntax_version = view.syntax_version});
+  if (new_slots && *new_slots == TRY(list_named_slots(context, sql, view))) return new_sql;
+  // Neither hides a column of a function or of a whole row.
   return make_error(
       ErrorCode::kFeatureNotSupported,
       R"(dumping view "{}", whose meaning a new column would change, is not supported: recreate it)",
@@ -226,7 +281,8 @@ Result<std::string> format_view_query(StatementContext& context, const ViewSchem
     std::string expanded = replace_column_references(sql, query.trace.column_references);
     sql = has_same_meaning(expanded) ? std::move(expanded)
                                      : TRY(hide_new_columns(context, view, sql, query.trace));
-    query = TRY(trace_view_query(context, sql, &view));
+    const ViewSchema new_view{.syntax_version = view.syntax_version};
+    query = TRY(trace_view_query(context, sql, &new_view));
   }
   for (const BindingTrace::RelationName& name : query.trace.relation_names) {
     if (name.id < kFirstUserObjectId) query.trace.namespace_names.erase(name.position);
