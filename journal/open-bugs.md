@@ -5,7 +5,6 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 
 - `move_node_on_partitioned_node.py`, `force_restart_on_both_sides.py`, `removed_nodes_revive_old_membership.py`
 - `undeclared_rollback_revives_discarded_commit.py`
-- `dump_after_salvage_repeats_value_of_short_sequence.py`
 - `dump_of_old_view_has_unknown_option.py`, `dump_refuses_aliased_natural_join.py`
 - `upgrade_keeps_faulty_definitions.py`
 - `restored_view_reads_system_table.py`

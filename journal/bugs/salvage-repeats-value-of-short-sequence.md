@@ -15,16 +15,13 @@ The [advance after a salvage](salvage-repeats-sequence-value.md) was limited to 
 ## Fix
 
 A sequence with at least eight margins left skips a whole margin. Any other one without `CYCLE` is marked, and `nextval` fails with `55000` and a hint. The mark is a
-value of the counter's generation, so every `setval` clears it, and `RESTART` replaces the counter.
+value of the counter's generation, so every `setval` clears it, and `RESTART` replaces the counter. A marked sequence shows its end as `last_value`, so the restore of a
+logical backup or of `pg_dump` gives out no value either. The hint has the stored position.
 
 | Option | Result |
 |---|---|
 | A reservation that crosses 1/64 of the sequence waits for every writer | Rejected without code. It slows short sequences in every cluster |
-| Move the counter to its end | Rejected without code. A logical backup would keep that, but the position is lost, and the error misleads |
-
-## Still open
-
-A logical backup from before the `setval` has the counter without its mark: `tests/known_issues/dump_after_salvage_repeats_value_of_short_sequence.py`.
+| Move the counter to its end | Rejected without code. The position is lost, and the error misleads |
 
 ## Cost
 
@@ -33,5 +30,5 @@ an eighth of its remaining values instead of 1/64.
 
 ## Test
 
-`tests/regressions/salvage_repeats_value_of_short_sequence.py`. `salvage_repeats_sequence_value.py` required that a short sequence works at once. It now calls
-`setval` with the sequence's own position first, and expects the same values.
+`tests/regressions/salvage_repeats_value_of_short_sequence.py` and `dump_after_salvage_repeats_value_of_short_sequence.py`. `salvage_repeats_sequence_value.py` required that a short sequence works at once. It now calls
+`setval` with the position from the hint first, and expects the same values.

@@ -39,6 +39,9 @@ def reproduce_bug(options: argparse.Namespace) -> None:
             for name in ("ids", "debits", "blocks"):
                 check_refusal(connection, f"SELECT nextval('{name}')")
             check_refusal(connection, "INSERT INTO docks DEFAULT VALUES RETURNING id")
+        positions = first.execute("SELECT ids.last_value, debits.last_value FROM ids, debits")
+        if (last_values := positions.fetchone()) != (640, -10):
+            raise BugFound(f"expected last_value 640 and -10, actual {last_values}")
         first.execute("SELECT setval('ids', %s)", [invoice_id])
         first.execute("SELECT setval('docks_id_seq', 1, false)")
         first.execute("ALTER SEQUENCE debits RESTART WITH -5")

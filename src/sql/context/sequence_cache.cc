@@ -520,6 +520,10 @@ Result<SequencePosition> SequenceCache::read_position(const SequenceSchema& sequ
   const bool is_forward_assignment = newer_counter.generation > counter.generation &&
                                      get_progress(newer_counter) > get_progress(counter);
   if (!keeps_snapshot_bound || is_continuation || is_forward_assignment) counter = newer_counter;
+  // Any remaining value may be in use, so the restore of a dump must give out none either.
+  if (counter.is_position_unknown())
+    return SequencePosition{parameters.increment > 0 ? parameters.maximum : parameters.minimum,
+                            true};
   return SequencePosition{std::clamp(counter.last_value, parameters.minimum, parameters.maximum),
                           counter.is_called};
 }

@@ -71,7 +71,9 @@ Result<std::int64_t> get_next_value(const SequenceParameters& parameters,
         R"(nextval: the position of sequence "{}" is unknown after a salvage)", sequence_name);
     failure.value()->detail =
         "Stored rows can have later values, and too few values remain to skip those.";
-    failure.value()->hint = "Move the sequence beyond its stored values with setval.";
+    failure.value()->hint =
+        fmt::format("Use setval to move the sequence beyond its stored values, and at least to {}.",
+                    counter.last_value);
     return failure;
   }
   const absl::int128 value =

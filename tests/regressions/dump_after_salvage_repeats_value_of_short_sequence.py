@@ -1,13 +1,12 @@
-"""SCH8, OPS8: a logical backup omits that a salvage has left the position of a sequence unknown.
+"""SCH8, OPS8: a logical backup omitted that a salvage had left the position of a sequence unknown.
 
 In the salvaged cluster, nextval of the short sequence fails until a setval. A logical backup from
-before that setval has only the counter, so the restored sequence reaches the id of a kept row.
+before that setval had only the counter, so the restored sequence reached the id of a kept row.
 --control calls setval before the backup.
-
-Depends on timing.
 """
 import argparse
 
+import psycopg
 from harness import BugFound, run_reproduction, start_cluster
 from support.repository import restore_cluster
 from support.salvaged_sequence import salvage_without_reservation
@@ -23,10 +22,16 @@ def reproduce_bug(options: argparse.Namespace) -> None:
             cluster.open_connection().execute("SELECT setval('ids', %s)", [invoice_id])
         cluster.run_cli("backup", "--output", backup_file)
     with restore_cluster(options, "--input", backup_file) as (restored, _):
-        kept_id, next_id = restored.open_connection().execute(
-            "SELECT max(id), nextval('ids') FROM invoices").fetchone()
-    if next_id <= kept_id:
-        raise BugFound(f"expected nextval above the kept id {kept_id}, actual {next_id}")
+        connection = restored.open_connection()
+        try:
+            (next_id,) = connection.execute("SELECT nextval('ids')").fetchone()
+        except psycopg.errors.SequenceGeneratorLimitExceeded:
+            if options.control:
+                raise
+            connection.execute("SELECT setval('ids', %s)", [invoice_id])
+            (next_id,) = connection.execute("SELECT nextval('ids')").fetchone()
+    if next_id <= invoice_id:
+        raise BugFound(f"expected nextval above the id {invoice_id}, actual {next_id}")
 
 
 run_reproduction(reproduce_bug)
