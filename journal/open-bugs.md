@@ -13,17 +13,13 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `read_committed_readers_see_opposite_orders.py`
 - `pooled_iso_client_inherits_date_order.py`, `pooled_startup_mdy_counts_as_choice.py`
 - `computed_sequence_block_overlaps_other_range.py`
-- `polling_without_sleep_never_ends.py`
 - `log_catch_up_uses_disk_reserve.py`
-- `retry_reservation_deadlocks_with_lock_holder.py`
 - `simultaneous_serial_inserts_stall_with_small_cache.py`
 - `discarded_disk_excludes_nodes.py`
 - `salvage_cannot_combine_memberships.py`
 - `large_copy_with_random_keys_blocks_inserts.py`
-- `retry_loses_during_long_lock_wait.py`
 - `unrelated_insert_fails_waiting_cursor.py`
 - `nowait_of_changed_rows_starves.py`, `new_job_fails_protected_search.py`, `queue_workers_stall_on_shared_counter.py`
-- `polling_routine_under_scan_gets_conflict.py`
 - `large_update_blocks_short_writes.py`
 - `table_lock_holder_gets_needless_conflict.py`
 - `slot_creation_after_read_fails_its_block.py`

@@ -74,14 +74,6 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 - With two publications of different partition roots, a `TRUNCATE` of a middle table was once sent where PostgreSQL sends nothing.
 - With 2,000 partitions, `pg_dump -s` took 15 s and `TRUNCATE` 5 s on a busy machine.
 
-## From the schedule tests
-
-`--gtest_random_seed` repeats each schedule. A, B and C are sessions under `READ COMMITTED`.
-
-- **`40001` among waiting sessions** (`WaitingScheduleSearchTest`, seed 18, in 19 of 19 runs). A begins, queries, and runs `UPDATE counter ... RETURNING (SELECT sum(cents) FROM report)`.
-  B sends `BEGIN; DO` with an `UPDATE` of that row. A commits, and the `DO` gets `40001`: "a concurrent schema change, or an update that did not wait".
-  No session of the schedule has locked or altered a table. `report` was dropped and created before the schedule began. The cause is unknown.
-
 ## From reading the code
 
 - With 9,000 sessions that read old snapshots at once, half got `57P03` on a healthy cluster. That was seen once.

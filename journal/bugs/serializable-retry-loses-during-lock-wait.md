@@ -18,7 +18,7 @@ Session locks no longer prevent it. The two losers have already waited for that 
 
 ## Cost
 
-If the next transaction is no retry, its early request can still give `40P01` to a session that holds that lock and waits for one of the others. A wait of over 2 s gets no help.
+If the next transaction is no retry, its early request can still give `40P01` to a session that holds that lock and waits for one of the others. A wait of over 2 s needed [a later fix](retry-reservation-deadlocks-with-lock-holder.md).
 
 ## Test
 

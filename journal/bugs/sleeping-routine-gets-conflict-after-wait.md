@@ -18,8 +18,8 @@ A write keeps the repetition once the transaction has written a row. Exempting e
 
 ## Cost
 
-A loop that polls only with `UPDATE`, after an earlier write, runs until its timeout, as before that commit. Other polling loops that write or lock still get `40001`:
-`tests/known_issues/polling_routine_under_scan_gets_conflict.py`.
+A loop that polls only with `UPDATE`, after an earlier write, ran until its timeout, and other polling loops that write or lock got `40001`.
+[A later fix](polling-routine-fails-or-never-ends.md) ends both.
 
 ## Test
 

@@ -25,7 +25,7 @@ statement becomes unrepeatable, which confirms the later reads. Repeating the st
 ## Cost
 
 A snapshot for each such query. On a busy machine, 50,000 took 0.10 to 0.14 s, against 0.11 to 0.16 s before. A polling loop under a writing statement ends with `40001`, and succeeds in its retry.
-A loop without `pg_sleep` still does not end under a writing one-shot statement, or under a scan with waiting.
+A loop without `pg_sleep` needed [a later fix](polling-routine-fails-or-never-ends.md).
 
 ## Test
 

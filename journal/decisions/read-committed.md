@@ -36,7 +36,7 @@ Four details were added while building them:
 PostgreSQL to pause a first `UPDATE` between its snapshot and its row lock, which the checker cannot arrange. That explanation is by hand. The second test ran five seeds of 200.
 
 Later seeds showed [a volatile query that counted as a write](../bugs/volatile-query-counts-as-write.md) and [an undone `ALTER TABLE`](../bugs/undone-alter-passes-open-reader.md). CI runs those seeds of the first test.
-The second passes seeds 0 to 33 except 18, which is an [open lead](../open-leads.md#from-the-schedule-tests). CI runs its seed 0.
+Of seeds 0 to 33 of the second, only 18 failed, on [the freeze of a dropped table](../bugs/freeze-of-dropped-table-fails-waiting-session.md). CI runs its seed 0.
 
 The checker has these exemptions:
 

@@ -37,6 +37,7 @@ class Runner final : public TransactionRunner, private RowTransaction::LookupObs
   Result<void> reserve_search(Transaction& transaction, std::uint64_t fingerprint) override;
   void discard_retry_state() override;
   void extend_retry_window(Duration wait_duration) override;
+  void record_lock_wait(Duration wait_duration) override;
   void record_loss(Transaction& transaction) override;
   void exclude_from_reservation(TreeId tree) override { unreserved_tree_ = tree; }
   Result<void> confirm_reads(Transaction& transaction) override;
@@ -276,6 +277,8 @@ class Runner final : public TransactionRunner, private RowTransaction::LookupObs
   bool may_lose_early_ = false;
   // The tree and leaf for which check_for_early_loss has failed it.
   std::optional<std::pair<TreeId, PageId>> early_loss_;
+  // The part of its waits for named locks that counts towards its duration.
+  Duration counted_lock_wait_{};
   // A decaying maximum of the durations of the client's interactive transactions.
   Duration recent_duration_{};
   bool has_confirmed_failure_ = false;

@@ -37,6 +37,7 @@ Result<std::unique_ptr<Transaction>> Runner::begin(const TransactionOptions& opt
   is_opening_ = options.requires_current_data && !options.is_replayed;
   may_lose_early_ = is_opening_ && !options.waits_for_rows;
   early_loss_.reset();
+  counted_lock_wait_ = {};
   if (!options.is_single_query) {
     const bool has_state = options.continues_transaction && !retry_state_.retry_deadline;
     retry_state_ = has_state ? take_current_state() : take_retry_state();
@@ -84,6 +85,13 @@ Result<void> Runner::commit(std::unique_ptr<Transaction> transaction) {
 
 void Runner::extend_retry_window(Duration wait_duration) {
   if (retry_state_.retry_deadline) *retry_state_.retry_deadline += wait_duration;
+}
+
+void Runner::record_lock_wait(Duration wait_duration) {
+  if (retry_state_.retry_deadline) return;
+  const Duration counted_wait = std::min(wait_duration, kMaxIdleDuration - counted_lock_wait_);
+  counted_lock_wait_ += counted_wait;
+  retry_state_.start_time += wait_duration - counted_wait;
 }
 
 void Runner::release_turn() {

@@ -104,6 +104,9 @@ class TransactionRunner {
   virtual void discard_retry_state() = 0;
   // Excludes a wait that a possible retry has made before begin from its kRetryWindow.
   virtual void extend_retry_window(std::chrono::microseconds wait_duration) = 0;
+  // Declares a wait of the open transaction for a named lock. Its holder may have been waiting for
+  // the reserved pages, so only a bounded part of wait_duration lengthens the next reservation.
+  virtual void record_lock_wait(std::chrono::microseconds /*wait_duration*/) {}
   // Call before discarding an interactive transaction that has failed with kSerializationFailure.
   virtual void record_loss(Transaction& transaction) = 0;
   // Declares that a retry of the current transaction would not use tree, and must not reserve it.

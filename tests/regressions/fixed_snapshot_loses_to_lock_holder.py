@@ -64,4 +64,5 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         check_unused_lock_is_released(cluster, rival)
 
 
-run_reproduction(reproduce_bug)
+if __name__ == "__main__":
+    run_reproduction(reproduce_bug)

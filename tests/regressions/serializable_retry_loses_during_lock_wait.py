@@ -9,13 +9,11 @@ import time
 import psycopg
 from harness import BugFound, run_reproduction, start_cluster
 
-ATTEMPT_COUNT = 5
-HOLD_SECONDS = 1.5
 LOCK = "SELECT pg_advisory_xact_lock(1)"
 UPDATE = "UPDATE counters SET total = total + 1"
 
 
-def reproduce_bug(options: argparse.Namespace) -> None:
+def check_retries(options: argparse.Namespace, hold_seconds: float, attempt_count: int) -> None:
     with start_cluster(options, "--writers", 2, "--segments", 2) as cluster:
         worker, holder = cluster.open_connection(0), cluster.open_connection(1)
         worker.execute("CREATE TABLE counters AS SELECT 0 AS total")
@@ -26,14 +24,14 @@ def reproduce_bug(options: argparse.Namespace) -> None:
             while not finished.is_set():
                 with contextlib.suppress(psycopg.Error):
                     holder.execute("SELECT pg_advisory_lock(1)")
-                    time.sleep(HOLD_SECONDS)
+                    time.sleep(hold_seconds)
                     holder.execute(UPDATE)
                     holder.execute("SELECT pg_advisory_unlock(1)")
 
         threading.Thread(target=hold_lock, daemon=True).start()
         time.sleep(0.1)
         try:
-            for _ in range(ATTEMPT_COUNT):
+            for _ in range(attempt_count):
                 with contextlib.suppress(psycopg.errors.SerializationFailure):
                     with worker.transaction():
                         worker.execute("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE")
@@ -42,7 +40,12 @@ def reproduce_bug(options: argparse.Namespace) -> None:
                     return
         finally:
             finished.set()
-    raise BugFound(f"expected a commit, got 40001 in all {ATTEMPT_COUNT} attempts")
+    raise BugFound(f"expected a commit, got 40001 in all {attempt_count} attempts")
 
 
-run_reproduction(reproduce_bug)
+def reproduce_bug(options: argparse.Namespace) -> None:
+    check_retries(options, hold_seconds=1.5, attempt_count=5)
+
+
+if __name__ == "__main__":
+    run_reproduction(reproduce_bug)

@@ -78,6 +78,9 @@ class NestedExecutor {
 
   // Lets other connections run, and fails after a cancellation. Call in each iteration of a loop.
   virtual Result<void> check_for_interrupt() = 0;
+  // Declares that the program is not polling. Call at the start of DO, and in each iteration of a
+  // loop that ends without the commit of another transaction.
+  virtual void record_progress() = 0;
 };
 
 }  // namespace quorate

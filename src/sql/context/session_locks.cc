@@ -60,17 +60,21 @@ Result<bool> SessionLocks::acquire_advisory_lock(const LockName& name, LockMode 
   // The holder may be waiting for the pages of this retry, whose next snapshot reserves them again.
   if (is_new && !is_conditional && !has_fixed_snapshot) context_.runner->release_turn();
   // A fixed snapshot cannot always move, so it gives up its pages only if it has to wait.
+  std::optional<MonotonicTime> wait_start_time;
   const auto postpone_turn = [&] {
     if (context_.is_one_shot() || context_.transaction == nullptr) return;
-    if (has_fixed_snapshot && transaction_locks_.empty() &&
-        context_.transaction_state.may_be_retry) {
-      retry_lock_.record_wait(key);
-    }
+    wait_start_time = context_.shared.loop.get_time();
     context_.transaction_state.execution.has_postponed_turn |=
         context_.runner->postpone_turn(context_.get_shared_transaction());
   };
-  HeldLock* const lock =
-      TRY(acquire_lock(key, {.is_conditional = is_conditional, .before_wait = postpone_turn}));
+  Result<HeldLock*> acquisition =
+      acquire_lock(key, {.is_conditional = is_conditional, .before_wait = postpone_turn});
+  if (wait_start_time && context_.transaction_state.may_be_retry) {
+    const Duration wait_duration = context_.shared.loop.get_time() - *wait_start_time;
+    context_.runner->record_lock_wait(wait_duration);
+    if (has_fixed_snapshot) retry_lock_.record_wait(key, wait_duration);
+  }
+  HeldLock* const lock = TRY(std::move(acquisition));
   // A replay would repeat the acquisition, or make one that was refused.
   if (scope == LockScope::kSession && !context_.is_one_shot()) {
     context_.transaction_state.replay_log.stop_recording();
@@ -189,6 +193,16 @@ Result<SessionLocks::HeldLock*> SessionLocks::acquire_lock(const LockKey& key,
   options.lock_timeout = context_.settings.get_values().lock_timeout;
   options.deadlock_timeout = context_.settings.get_values().deadlock_timeout;
   options.poll_timer = &poll_timer_;
+  const auto before_wait = options.before_wait;
+  const auto prepare_wait = [&] {
+    retry_lock_.release_request();
+    if (before_wait) (*before_wait)();
+  };
+  options.before_wait.emplace(prepare_wait);
+  if (!options.is_conditional && key.first.kind != LockKind::kTable &&
+      context_.transaction_state.may_be_retry) {
+    retry_lock_.record_request(key);
+  }
   LockRequest request{key.first, key.second, owner_};
   if (const std::optional<LockRequest> granted_request = retry_lock_.take_request(key)) {
     request = *granted_request;

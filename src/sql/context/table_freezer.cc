@@ -59,10 +59,10 @@ Result<void> TableFreezer::freeze_for_retry() {
   if (!retry && !migration) return {};
   if (context_.shared.loop.get_time() >= retry_deadline_) {
     max_timeout_ = migration ? migration->max_timeout : std::nullopt;
-    if (!migration) return {};
+    if (!migration || !TRY(has_any_table(migration->table_ids))) return {};
     return freeze_tables(migration->table_ids, migration->timeout, /*follows_snapshot=*/false);
   }
-  if (!retry) return {};
+  if (!retry || !TRY(has_any_table(retry->table_ids))) return {};
   TRY(freeze_tables(retry->table_ids, retry->timeout, /*follows_snapshot=*/false));
   context_.freezes.required_table_ids = std::move(retry->table_ids);
   return {};
@@ -189,6 +189,13 @@ Duration TableFreezer::choose_timeout() {
       2 * std::clamp<Duration>(duration, {}, kMaxExecutionDuration) + kTimeoutSlack;
   if (!max_timeout_) max_timeout_ = std::max(2 * timeout, kMaxRepeatedTimeout);
   return std::min(timeout, *max_timeout_);
+}
+
+Result<bool> TableFreezer::has_any_table(const std::set<ObjectId>& table_ids) const {
+  const std::unique_ptr<Transaction> newest = TRY(context_.independent_runner->begin({}));
+  const auto catalog = TRY(context_.shared.catalogs.get_catalog(*newest));
+  return std::ranges::any_of(
+      table_ids, [&](ObjectId id) { return catalog->find_object<TableSchema>(id) != nullptr; });
 }
 
 Result<bool> TableFreezer::is_too_large_to_lock(const TableSchema& table) const {

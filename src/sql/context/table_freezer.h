@@ -64,6 +64,9 @@ class TableFreezer {
                              bool follows_snapshot);
   // Returns the timeout for the successor of the current execution.
   Duration choose_timeout();
+  // Reads the newest catalog. Even the freeze of no table is a schema change, which can fail the
+  // open transactions of waiting sessions.
+  Result<bool> has_any_table(const std::set<ObjectId>& table_ids) const;
   Result<bool> is_too_large_to_lock(const TableSchema& table) const;
   Result<bool> is_undecided(const SchemaProposal& proposal) const;
 

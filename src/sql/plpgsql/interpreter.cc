@@ -250,14 +250,16 @@ class Interpreter {
                                      absl::FunctionRef<Result<bool>(std::size_t)> begin_iteration) {
     PendingJump jump = nullptr;
     std::size_t count = 0;
+    const bool is_bounded = !std::holds_alternative<WhileCondition>(loop.source);
     while (jump == nullptr && TRY(begin_iteration(count))) {
       ++count;
+      if (is_bounded) context_.nested->record_progress();
       jump = TRY(execute_statements(loop.body));
       const bool is_target = jump != nullptr && jump->kind != Jump::Kind::kReturn &&
                              (jump->label.empty() || jump->label == loop.label);
       if (is_target && std::exchange(jump, nullptr)->kind == Jump::Kind::kExit) break;
     }
-    if (!std::holds_alternative<WhileCondition>(loop.source)) TRY(set_found(count > 0));
+    if (is_bounded) TRY(set_found(count > 0));
     return jump;
   }
 
@@ -568,6 +570,7 @@ Result<void> execute_program(std::string_view text, SessionContext& context) {
   ResultBuilder result(variables, call, /*rows=*/nullptr, /*converts_columns=*/false);
   // The types of variables need a catalog.
   TRY(context.nested->check_for_interrupt());
+  context.nested->record_progress();
   TRY(run_program(context, compiled, variables, result));
   return {};
 }

@@ -206,6 +206,8 @@ Result<Value> NestedStatementExecutor::run_routine_body(bool is_volatile,
   if (is_volatile) frame.snapshot = nullptr;
   const bool is_embedded = frame.has_open_scans || frame.access_limit == TableAccess::kRead;
   if (is_embedded && !is_in_embedded_call_) embedded_read_time_.reset();
+  // A polling loop can call a routine in each iteration, but not for each row of one statement.
+  if (!std::exchange(precedes_first_call_, false)) polling_detector_.clear_reads();
   const absl::Cleanup end_call = [this, was_in_call = is_in_embedded_call_] {
     is_in_embedded_call_ = was_in_call;
   };
@@ -245,11 +247,17 @@ Result<NestedResult> NestedStatementExecutor::execute_statement(const NestedStat
                        .named_parameters = statement.names};
   const auto pop_frame = push_frame(frame);
   ++depth_;
-  const absl::Cleanup leave_level = [this] { --depth_; };
+  precedes_first_call_ = true;
+  const absl::Cleanup leave_level = [this] {
+    --depth_;
+    precedes_first_call_ = false;
+  };
   // It outlives the cursors of the portal.
   std::optional<SnapshotScope> snapshot_scope;
   Portal portal{.row_limit = statement.row_limit.value_or(kNoRowLimit)};
   std::shared_ptr<CachedPlan> plan = TRY(prepare_portal(statement, portal));
+  if (plan && reads_rows(*plan->plan))
+    polling_detector_.record_read(statement, context_.shared.loop.get_time());
   if (std::unique_ptr<Transaction> snapshot = TRY(open_own_snapshot(plan.get()))) [[unlikely]] {
     // setval confirms only the reads of this snapshot, but its position can come from the caller.
     if (plan->plan->calls_setval)
@@ -271,6 +279,10 @@ Result<NestedResult> NestedStatementExecutor::execute_statement(const NestedStat
     if (!row) break;
     ++row_count;
     if (!TRY(consume_row(*row))) break;
+  }
+  if (!plan || (plan->plan->is_modifying && (plan->plan->command == QueryCommand::kSelect ||
+                                             portal.rows.get_changed_row_count() > 0))) {
+    polling_detector_.clear_reads();
   }
   return NestedResult{.columns = portal.columns,
                       .row_count = std::max(portal.tag.value_or(CommandTag()).get_count(row_count),
@@ -301,11 +313,13 @@ Result<std::unique_ptr<Transaction>> NestedStatementExecutor::open_own_snapshot(
     }
     if (context_.row_waiter != nullptr) {
       // A repeatable statement compares its reads only at its end, which polling never reaches.
-      if (!execution.has_slept || has_own_retry(context_, *plan->plan) || !record_embedded_read())
-        return nullptr;
-      // A write needs the repetition after a wait for its row. Until one finds a row, it may poll.
-      if (plan->plan->is_modifying && context_.used_trees.has_writes()) return nullptr;
-      TRY(context_.row_waiter->prepare_side_effect());
+      if (has_own_retry(context_, *plan->plan)) return nullptr;
+      // Bulk work would fail in every repetition if it also reads a busy row.
+      const bool has_slept_and_read =
+          execution.has_slept && record_embedded_read() &&
+          !(plan->plan->is_modifying && context_.used_trees.has_writes());
+      if (!has_slept_and_read && !polling_detector_.is_polling()) return nullptr;
+      TRY(context_.row_waiter->suspend_repetition());
     }
     if (plan->kind != StatementKind::kRead || !precedes_first_write(context_, transactions_))
       return nullptr;
@@ -344,23 +358,24 @@ Result<void> NestedStatementExecutor::check_for_interrupt() {
 }
 
 // Under READ COMMITTED, a routine that waits for another transaction must see its commit. One that
-// writes and has not slept is taken for bulk work, which needs its re-execution more.
+// writes, and has neither slept nor polled, is bulk work, which needs its re-execution more.
 Result<void> NestedStatementExecutor::check_snapshot_age() {
   ExecutionState& execution = context_.transaction_state.execution;
   if (!context_.transaction_state.may_become_interactive ||
       context_.settings.get_isolation() != IsolationLevel::kReadCommitted) {
     return {};
   }
-  if (!execution.has_slept &&
+  const bool is_polling = polling_detector_.is_polling();
+  if (!execution.has_slept && !is_polling &&
       (context_.used_trees.has_writes() || transactions_.has_locking_statement())) {
     return {};
   }
   if (is_in_embedded_call_) {
     // Many short calls, one for each row of a scan, are no polling loop.
-    if (!record_embedded_read()) return {};
+    if (!record_embedded_read() && !is_polling) return {};
   } else if (context_.statement->has_open_scans) {
     return {};
-  } else if (!execution.has_slept) {
+  } else if (!execution.has_slept && !is_polling) {
     const MonotonicTime now = context_.shared.loop.get_time();
     if (!execution.nested_read_time) execution.nested_read_time = now;
     if (now - *execution.nested_read_time < kMaxSnapshotAge) return {};

@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "sql/context/nested_executor.h"
+#include "sql/session/polling_detector.h"
 #include "sql/session/statement_executor.h"
 
 namespace quorate {
@@ -23,6 +24,7 @@ class NestedStatementExecutor final : public NestedExecutor {
   Result<Value> call_trigger(const TriggerCall& call) override;
   [[nodiscard]] bool is_atomic() const override;
   Result<void> check_for_interrupt() override;
+  void record_progress() override { polling_detector_.clear_reads(); }
 
  private:
   Result<void> check_depth();
@@ -59,6 +61,9 @@ class NestedStatementExecutor final : public NestedExecutor {
   bool is_in_embedded_call_ = false;
   // The time of the first table read of the outermost such call.
   std::optional<MonotonicTime> embedded_read_time_;
+  PollingDetector polling_detector_;
+  // The innermost statement is a nested one, and has not called a routine yet.
+  bool precedes_first_call_ = false;
   // That of the outermost nested statement.
   std::uintptr_t stack_address_ = 0;
 };

@@ -19,6 +19,8 @@ constexpr std::uint8_t kFinalOneShotClaimCount = 8;
 // An interactive statement still waits for its new keys after this many executions, but is repeated
 // for one only if that key has changed.
 constexpr std::uint32_t kMaxNewKeyExecutionCount = 8;
+// A routine that sleeps and reads a busy row can miss a commit in every execution.
+constexpr std::uint32_t kMaxResumptionCount = 16;
 
 bool uses_named_row_locks(const CachedPlan& plan) {
   return plan.kind == StatementKind::kLocking &&
@@ -135,6 +137,12 @@ Result<void> TransactionController::run_until_confirmed(absl::FunctionRef<Result
     prepared_statements.end_undo_log();
     undo_log_.forget_savepoint(savepoint_index);
   };
+  const std::uint32_t max_retries = context_.settings.get_values().max_retries;
+  auto try_resume = [&, count = 0U](const Error& error) mutable {
+    return error->code == ErrorCode::kSerializationFailure &&
+           count++ < std::min(max_retries, kMaxResumptionCount) &&
+           statement.try_resume_repetition();
+  };
   for (std::uint32_t conflict_count = 0, execution_count = 0;; ++execution_count) {
     if (execution_count == kMaxNewKeyExecutionCount) context_.row_waiter->declare_volatile_keys();
     Result<void> result = execute();
@@ -146,7 +154,12 @@ Result<void> TransactionController::run_until_confirmed(absl::FunctionRef<Result
                              conflict_count++ < context_.settings.get_values().max_retries;
     if (!result && result.error()->code == kRestartRequested) {
       TRY(statement.confirm_execution());
-    } else if (!is_conflict && (!depends_on_rows(result) || TRY(statement.confirm_execution()))) {
+    } else if (depends_on_rows(result)) {
+      Result<bool> is_confirmed = statement.confirm_execution();
+      if (is_confirmed == true) return result;
+      if (!is_confirmed && !try_resume(is_confirmed.error()))
+        return Failure(std::move(is_confirmed.error()));
+    } else if (!is_conflict && !try_resume(result.error())) {
       return result;
     }
     context_.sink.discard_withheld_output();

@@ -217,6 +217,10 @@ Result<void> RowWaiter::prepare_side_effect() {
   return {};
 }
 
+Result<void> RowWaiter::suspend_repetition() {
+  return statement_ == nullptr ? Result<void>() : statement_->suspend_repetition();
+}
+
 // --- Claims ---
 
 bool RowWaiter::has_lost_epoch() const {

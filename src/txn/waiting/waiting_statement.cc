@@ -79,6 +79,7 @@ bool WaitingStatement::is_repeatable() const {
 void WaitingStatement::begin_execution() {
   statement_count_ = rows_.statement_count_;
   rows_.waiting_.has_new_lock = false;
+  is_suspended_ = false;
   nested_read_bounds_.clear();
 }
 
@@ -137,6 +138,8 @@ Result<bool> WaitingStatement::needs_current_snapshot() const {
 
 Result<bool> WaitingStatement::confirm_execution() {
   rows_.reads_.end_read();
+  // A failure after the statement could not repeat it.
+  if (is_suspended_) TRY(rows_.confirm_result(/*is_row_count=*/false));
   const bool has_new_turns = waiter_.has_unconfirmed_turns() || waiter_.has_volatile_keys();
   // As in PostgreSQL, the outermost statement itself keeps the snapshot of its start.
   const bool compares_nested_reads = may_precede_holder();
@@ -184,6 +187,34 @@ void WaitingStatement::record_failed_wait() {
 }
 
 Result<void> WaitingStatement::prepare_side_effect() {
+  TRY(disable_repetition());
+  is_suspended_ = false;
+  return {};
+}
+
+Result<void> WaitingStatement::suspend_repetition() {
+  // A later failure is then due to the reads of this execution, which a repetition discards.
+  const bool has_confirmed_reads = !rows_.is_stale_ && !rows_.first_unconfirmed_read_ &&
+                                   !rows_.statement_point_ &&
+                                   !rows_.pages_->get_freshness().is_unconfirmed();
+  const bool was_repeatable = is_repeatable();
+  Result<void> result = disable_repetition();
+  is_suspended_ |= was_repeatable && !is_repeatable() && has_confirmed_reads;
+  return result;
+}
+
+bool WaitingStatement::try_resume_repetition() {
+  if (!is_suspended_ || !rows_.moves_for_each_statement() || rows_.waiting_.has_table_lock)
+    return false;
+  PROBE("row_turns.resumed_repetition");
+  options_.is_repeatable = rows_.waiting_.is_in_repeatable_statement = true;
+  has_current_snapshot_ = rows_.is_stale_ = rows_.has_stale_search_ = false;
+  rows_.first_unconfirmed_read_.reset();
+  rows_.statement_point_.reset();
+  return true;
+}
+
+Result<void> WaitingStatement::disable_repetition() {
   if (is_repeatable()) {
     if (!has_current_snapshot_ || waiter_.has_unconfirmed_turns() || may_precede_holder())
       return make_restart_error("the turns of its rows, or a current snapshot");

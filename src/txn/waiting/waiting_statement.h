@@ -58,6 +58,14 @@ class WaitingStatement {
   // See RowWaiter::prepare_side_effect. A restart needs confirm_execution and restart_execution.
   Result<void> prepare_side_effect();
 
+  // Like prepare_side_effect, for a routine that may poll and so never end its execution. The later
+  // reads are confirmed as they are made, and fail with kSerializationFailure if they miss a
+  // commit.
+  Result<void> suspend_repetition();
+  // Call after that failure. Returns whether the statement is repeatable again, and then needs
+  // restart_execution.
+  bool try_resume_repetition();
+
   // Prepares another execution. undo_writes must roll the transaction back to a savepoint that was
   // created after the construction. Requires is_repeatable, and that no cursor is open.
   Result<void> restart_execution(absl::FunctionRef<void()> undo_writes);
@@ -67,6 +75,7 @@ class WaitingStatement {
   enum class ReadScope : std::uint8_t { kNone, kNested, kAll };
 
   void begin_execution();
+  Result<void> disable_repetition();
   // Returns whether a nested statement may have missed the commit of the previous holder of a lock
   // or turn that this execution needs.
   [[nodiscard]] bool may_precede_holder() const;
@@ -88,6 +97,8 @@ class WaitingStatement {
   bool has_current_snapshot_;
   // Its reads may be protected even if it is not repeatable.
   bool is_protectable_;
+  // Only suspend_repetition has made the execution unrepeatable.
+  bool is_suspended_ = false;
   int nesting_depth_ = 0;
   // The numbers at which the reads of the execution's nested statements begin and end, alternately.
   std::vector<std::uint64_t> nested_read_bounds_;
