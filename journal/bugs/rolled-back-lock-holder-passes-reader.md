@@ -18,11 +18,12 @@ A holder counts as running at its end, where it fails the open readers. A `ROLLB
 If a query has followed the lock or the change, the rollback validates the reads and fences the altered tables. A commit fences those that `ROLLBACK TO` has restored.
 
 **A disconnect remains open** (`disconnected_lock_holder_passes_reader.py`), because its results are already sent. So does a commit of the reader in the milliseconds
-between the validation and the fence. Only results of a transaction that commits nothing are affected. The first of these designs was built and removed:
+between the validation and the fence. Only results of a transaction that commits nothing are affected. The first two of these designs were built and removed:
 
 | Design | Objection |
 |---|---|
 | A fence before each result of the holder | The script passed. But each fence is a schema change, after which every transaction that has written keeps its snapshot. A query of a busy table then gave `40001` to the holder and to an unrelated transaction, which both commit without it |
+| One fence of the table's guard before the holder's first query, which lets other snapshots move past it | The script passed. But a worker that had written the table still committed, and one that starts after that query is not fenced. A read-only block that ends during the hold newly got `40001`. A fence before each query would fail such blocks for a whole migration |
 | A fence at the request (rule B of the design review) | A reader that starts during the hold passes it. It also needs a record of each uncommitted schema change |
 | A reader fails while another session holds the lock | Every retry fails until the holder ends |
 

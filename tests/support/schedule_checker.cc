@@ -53,6 +53,19 @@ constexpr const char* kInitialRows = R"(
     INSERT INTO invoice VALUES (1, 0), (2, 0); INSERT INTO line VALUES (1, 1, 5);
     INSERT INTO report VALUES (1, 0); UPDATE counter SET total = 0)";
 
+// A statement has its snapshot before such a trigger fires, and locks its rows afterwards.
+constexpr const char* kCreatePauseTriggers = R"(
+    CREATE OR REPLACE FUNCTION wait_for_resume() RETURNS trigger LANGUAGE plpgsql
+      AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(pg_backend_pid()); RETURN NULL; END';
+    DO $$
+      DECLARE table_name text;
+      BEGIN
+        FOREACH table_name IN ARRAY '{counter,invoice,line,payment,report}'::text[] LOOP
+          EXECUTE format('CREATE OR REPLACE TRIGGER pause BEFORE INSERT OR UPDATE OR DELETE ON %I '
+                         'EXECUTE FUNCTION wait_for_resume()', table_name);
+        END LOOP;
+      END $$)";
+
 // {0} is an invoice, {1} is the key of another table, and {2} is a number below 1,000.
 constexpr auto kQueries = std::to_array<std::string_view>({
     "SELECT total FROM invoice WHERE id = {0}",
@@ -308,6 +321,20 @@ ScheduleChecker::~ScheduleChecker() {
 
 bool ScheduleChecker::is_allowed(const Schedule& schedule, const StepResult& final_rows) {
   schedule_ = &schedule;
+  if (search_all_orders(final_rows)) return true;
+  bool is_found = false;
+  for (std::size_t index = 0; index < kScheduleClientCount && !is_found; ++index) {
+    pausing_client_index_ = index;
+    pause_client();
+    is_found = search_all_orders(final_rows);
+    resume_client();
+  }
+  pausing_client_index_.reset();
+  execute_checked(monitor_, "DROP FUNCTION wait_for_resume CASCADE");
+  return is_found;
+}
+
+bool ScheduleChecker::search_all_orders(const StepResult& final_rows) {
   const auto search_orders = [&](std::size_t order_count) {
     reset_count_limit_ = reset_count_ + order_count;
     std::vector<std::size_t> order;
@@ -342,7 +369,7 @@ bool ScheduleChecker::try_extend_order(std::vector<std::size_t>& order,
       reset_state();
       // Statements that one commit has unblocked can continue in another order this time.
       const auto repeat_step = [&](std::size_t index) {
-        return !clients_[index].is_running && send_step(index);
+        return (index == kResumeIndex || !clients_[index].is_running) && send_step(index);
       };
       if (!std::ranges::all_of(order, repeat_step) || list_ready_clients() != ready_clients)
         continue;
@@ -373,14 +400,20 @@ std::vector<std::size_t> ScheduleChecker::list_ready_clients() const {
   std::ranges::sort(indexes, {}, [&](std::size_t index) {
     return std::pair(client_ranks_.at(index), get_next_step(index).send_index);
   });
+  if (has_pause_lock_ && clients_[pausing_client_index_.value_or(0)].is_running)
+    indexes.push_back(kResumeIndex);
   return indexes;
 }
 
 bool ScheduleChecker::send_step(std::size_t client_index) {
-  Client& sender = clients_[client_index];
-  PQsendQuery(sender.connection.get_handle(),
-              schedule_->get_steps(client_index)[sender.ended_step_count].sql.c_str());
-  sender.is_running = true;
+  if (client_index == kResumeIndex) {
+    resume_client();
+  } else {
+    Client& sender = clients_[client_index];
+    PQsendQuery(sender.connection.get_handle(),
+                schedule_->get_steps(client_index)[sender.ended_step_count].sql.c_str());
+    sender.is_running = true;
+  }
   for (bool is_settled = false; !std::exchange(is_settled, true);) {
     for (std::size_t index = 0; index < clients_.size(); ++index) {
       Client& client = clients_[index];
@@ -405,7 +438,21 @@ bool ScheduleChecker::is_blocked(const Client& client) {
          "{}";
 }
 
+void ScheduleChecker::pause_client() {
+  if (!pausing_client_index_) return;
+  const int process_id = PQbackendPID(clients_[*pausing_client_index_].connection.get_handle());
+  execute_checked(monitor_,
+                  fmt::format("{}; SELECT pg_advisory_lock({})", kCreatePauseTriggers, process_id));
+  has_pause_lock_ = true;
+}
+
+void ScheduleChecker::resume_client() {
+  if (std::exchange(has_pause_lock_, false))
+    execute_checked(monitor_, "SELECT pg_advisory_unlock_all()");
+}
+
 void ScheduleChecker::reset_state() {
+  resume_client();
   do {
     for (Client& client : clients_) {
       client.ended_step_count = 0;
@@ -419,6 +466,7 @@ void ScheduleChecker::reset_state() {
   // The server has no autovacuum, and dead rows would make a long search take quadratic time.
   constexpr std::size_t kResetsPerVacuum = 200;
   if (++reset_count_ % kResetsPerVacuum == 0) execute_checked(monitor_, "VACUUM");
+  pause_client();
 }
 
 }  // namespace quorate

@@ -6,6 +6,7 @@
 #include <array>
 #include <bitset>
 #include <map>
+#include <optional>
 #include <random>
 #include <string>
 #include <vector>
@@ -104,6 +105,8 @@ class ScheduleChecker {
 
   // Returns whether PostgreSQL gives the results of schedule, and then final_rows, in some order
   // that sends no step before one of its earlier_commits has ended. Tries about 2,000 orders.
+  // If none matches, it repeats that with a pause of each client in turn: between the snapshot and
+  // the first row of its first INSERT, UPDATE or DELETE.
   bool is_allowed(const Schedule& schedule, const StepResult& final_rows);
 
  private:
@@ -113,17 +116,26 @@ class ScheduleChecker {
     bool is_running = false;
   };
 
+  // In an order, this index stands for the end of the pause.
+  static constexpr std::size_t kResumeIndex = kScheduleClientCount;
+
+  bool search_all_orders(const StepResult& final_rows);
   bool try_extend_order(std::vector<std::size_t>& order, const StepResult& final_rows);
   [[nodiscard]] std::vector<std::size_t> list_ready_clients() const;
   // Waits until each client is idle or blocked. Returns false if a result differs.
   bool send_step(std::size_t client_index);
   bool is_blocked(const Client& client);
+  void pause_client();
+  void resume_client();
   void reset_state();
 
   PostgresConnection monitor_;
   std::vector<Client> clients_;
   const Schedule* schedule_ = nullptr;
   std::array<int, kScheduleClientCount> client_ranks_{};
+  std::optional<std::size_t> pausing_client_index_;
+  // monitor_ holds the advisory lock for which that client waits in a trigger.
+  bool has_pause_lock_ = false;
   std::size_t reset_count_ = 0;
   std::size_t reset_count_limit_ = 0;
 };

@@ -59,9 +59,9 @@ TEST_P(ReadCommittedScheduleTest, GivesOnlyResultsThatPostgresAllows) {
   EXPECT_GT(overlap_count, kScheduleCount / 2);
 }
 
-// Each seed but 0 has shown a bug.
+// Seed 58 needs the pause of ScheduleChecker. Each other but 0 has shown a bug.
 INSTANTIATE_TEST_SUITE_P(Seeds, ReadCommittedScheduleTest,
-                         testing::Values(0, 17, 18, 24, 33, 39, 42, 50, 57, 62, 68),
+                         testing::Values(0, 17, 18, 24, 33, 39, 42, 50, 57, 58, 62, 68),
                          testing::PrintToStringParamName());
 
 }  // namespace
