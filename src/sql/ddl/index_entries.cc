@@ -65,10 +65,20 @@ Result<void> visit_sorted_entries(StatementContext& context, const TableSchema& 
                                   absl::FunctionRef<Result<void>(StoredRow)> visit) {
   TRY(entries.sort_records(*context.transaction));
   std::string previous_key;
+  std::string previous_value;
   while (TRY(entries.advance())) {
     const auto [key, value] = entries.get_record();
-    if (key == previous_key) return report_duplicate_entry(context, table, index, {key, value});
-    if (index.is_unique()) previous_key = key;
+    if (key == previous_key) {
+      // The error depends on both rows, so both reads have to be confirmed (W15).
+      TRY(context.transaction->get(table.get_clustered_index().tree,
+                                   TRY(get_row_key(table, index, {previous_key, previous_value})),
+                                   ReadMode::kSnapshot));
+      return report_duplicate_entry(context, table, index, {key, value});
+    }
+    if (index.is_unique()) {
+      previous_key = key;
+      previous_value = value;
+    }
     TRY(visit({key, value}));
     TRY(context.transaction->check_for_interrupt());
   }

@@ -7,6 +7,7 @@
 #include "sql/ddl/index_build.h"
 #include "sql/ddl/index_entries.h"
 #include "sql/spill/record_sorter.h"
+#include "sql/table/constraint_violation.h"
 #include "sql/table/foreign_key.h"
 #include "sql/table/index_key.h"
 #include "sql/table/row_lookahead.h"
@@ -116,6 +117,15 @@ class RowScan {
   NextKey next_key_;
 };
 
+// Returns result, which is that of a check of the row. An untracked scan can have missed the commit
+// that corrected it, so the read on which an error depends has to be confirmed (W15).
+Result<void> track_rejected_row(StatementContext& context, const TableSchema& table,
+                                std::string_view row_key, ReadMode mode, Result<void> result) {
+  if (!result && mode == ReadMode::kUntracked && is_row_error(result.error()))
+    TRY(context.transaction->get(table.get_clustered_index().tree, row_key, ReadMode::kSnapshot));
+  return result;
+}
+
 }  // namespace
 
 Result<NextKey> scan_table(StatementContext& context, const TableSchema& table,
@@ -123,7 +133,8 @@ Result<NextKey> scan_table(StatementContext& context, const TableSchema& table,
                            RowVisitor visit, const ScanExtent& extent) {
   RowScan scan(context, table, column_indexes, mode, extent);
   for (std::vector<Value> row; TRY(scan.read_row(row));) {
-    TRY(visit(scan.get_row_key(), row));
+    TRY(track_rejected_row(context, table, scan.get_row_key(), mode,
+                           visit(scan.get_row_key(), row)));
   }
   return scan.get_next_key();
 }
@@ -134,11 +145,23 @@ Result<NextKey> validate_table(StatementContext& context, const TableSchema& tab
   RowLookahead rows(table);
   TRY(rows.add_foreign_keys(context));
   RowScan scan(context, table, validator.get_column_indexes(), mode, extent);
-  const auto read_row = [&](std::size_t /*row_index*/, std::vector<Value>& row) {
-    return scan.read_row(row);
+  std::vector<std::string> row_keys(RowLookahead::kMaxRowCount);
+  const auto read_row = [&](std::size_t row_index, std::vector<Value>& row) -> Result<bool> {
+    if (!TRY(scan.read_row(row))) return false;
+    row_keys[row_index] = scan.get_row_key();
+    return true;
   };
   while (TRY(rows.advance(*context.transaction, read_row))) {
-    TRY(validator.validate_row(context, rows.get_row(), parent_mode));
+    Result<void> result = validator.validate_row(context, rows.get_row(), parent_mode);
+    if (!result && result.error()->code == ErrorCode::kForeignKeyViolation &&
+        parent_mode == ReadMode::kUntracked) {
+      // The read of the missing parent has to be confirmed too.
+      for (const ForeignKey& key : table.foreign_keys) {
+        TRY(is_orphan(context, key, rows.get_row(), ReadMode::kSnapshot));
+      }
+    }
+    TRY(track_rejected_row(context, table, row_keys[rows.get_row_index()], mode,
+                           std::move(result)));
   }
   return scan.get_next_key();
 }

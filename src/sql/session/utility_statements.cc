@@ -104,6 +104,12 @@ bool calls_routine(const plan::Expression& root) {
   });
 }
 
+bool may_check_rows(const ast::DdlStatement& statement) {
+  return std::holds_alternative<ast::AlterTable>(statement.body) ||
+         std::holds_alternative<ast::CreateIndex>(statement.body) ||
+         std::holds_alternative<ast::AttachPartition>(statement.body);
+}
+
 void record_target_table(SessionContext& context, const ast::DdlStatement& statement) {
   const ast::QualifiedName* name = nullptr;
   if (const auto* body = std::get_if<ast::AlterTable>(&statement.body)) name = &body->table;
@@ -159,6 +165,12 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::DdlStatement& s
       TRY(context_.transaction->confirm_statement());
   } else {
     if (creation != nullptr && follows_write) TRY(transactions_.move_command_snapshot());
+    if (follows_write && may_check_rows(statement) &&
+        !has_only_temporary_targets(context_, statement)) {
+      // A conflict keeps the snapshot. The commit reports it, and records the tables for a freeze.
+      Result<void> move = transactions_.move_command_snapshot();
+      if (!move && move.error()->code != ErrorCode::kSerializationFailure) TRY(std::move(move));
+    }
     TRY(execute());
   }
   TRY(check_no_table_in_use(context_, *result.catalog));
