@@ -10,6 +10,7 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `restored_view_reads_system_table.py`
 - `restore_rejects_cyclic_definitions.py`
 - `disconnected_lock_holder_passes_reader.py`
+- `second_schema_change_misses_violation.py`
 - `read_committed_readers_see_opposite_orders.py`
 - `pooled_iso_client_inherits_date_order.py`, `pooled_startup_mdy_counts_as_choice.py`
 - `computed_sequence_block_overlaps_other_range.py`

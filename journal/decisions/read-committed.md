@@ -33,7 +33,8 @@ Four details were added while building them:
 
 `ReadCommittedScheduleTest` and `WaitingScheduleSearchTest` search for an order in which PostgreSQL gives the same results. The first found
 [two bugs](../bugs/empty-insert-passes-truncate.md). After their fix, seeds 0 to 99 matched in 99,999 of 100,000 schedules. The other one, in seed 58, needs
-PostgreSQL to pause a first `UPDATE` between its snapshot and its row lock, which the checker cannot arrange. That explanation is by hand. The second test ran five seeds of 200.
+PostgreSQL to pause a first `UPDATE` between its snapshot and its row lock. If no other order matches, the checker now arranges that with a trigger.
+With that pause, it still rejects the nine seeds below if their two fixes are removed. The second test ran five seeds of 200.
 
 Later seeds showed [a volatile query that counted as a write](../bugs/volatile-query-counts-as-write.md) and [an undone `ALTER TABLE`](../bugs/undone-alter-passes-open-reader.md). CI runs those seeds of the first test.
 Of seeds 0 to 33 of the second, only 18 failed, on [the freeze of a dropped table](../bugs/freeze-of-dropped-table-fails-waiting-session.md). CI runs its seed 0.
