@@ -261,6 +261,8 @@ class Transaction {
   // Two transactions of this process with equal schema versions see the same committed schema
   // changes, and neither sees another transaction's undecided one. Grows with the snapshot.
   [[nodiscard]] virtual std::uint64_t get_schema_version() const = 0;
+  // Returns the schema version of a transaction that would begin now. Cheap enough for each row.
+  [[nodiscard]] virtual std::uint64_t get_newest_schema_version() const = 0;
 
   // Lets other fibers run if this one has used up its time slice, and fails if the runner was
   // interrupted. Cheap enough to call for every row. Tree operations call it themselves.

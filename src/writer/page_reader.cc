@@ -33,6 +33,7 @@ void PageReader::publish_state() {
   if (std::exchange(last_published_state_, state.get()) == state.get()) return;
   previous_state = std::exchange(published_.state, state);
   published_deadline_ = state->availability_deadline;
+  published_schema_version_ = state->start.schema_version;
   published_log_index_ = state->snapshot[slot_];
 }
 
@@ -46,6 +47,12 @@ bool PageReader::is_available() const {
   if (reads_published_state()) return loop_.get_time() <= published_deadline_.load();
   const MonitorScope lock = acquire_lock();
   return loop_.get_time() <= host_.get_read_state().availability_deadline;
+}
+
+std::uint64_t PageReader::get_schema_version() const {
+  if (reads_published_state()) return published_schema_version_;
+  const MonitorScope lock = acquire_lock();
+  return pipeline_.get_schema().get_version();
 }
 
 std::optional<OpenSnapshot> PageReader::try_open_snapshot(bool includes_pending_commits) {

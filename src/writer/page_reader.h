@@ -58,6 +58,9 @@ class PageReader {
   // Like Writer::is_available, but for a caller without the lock as of the last publish_state.
   [[nodiscard]] bool is_available() const;
 
+  // Returns the schema version of a snapshot that is opened now. Takes no shared lock.
+  [[nodiscard]] std::uint64_t get_schema_version() const;
+
   // Returns whether every snapshot that is opened from now on includes the committed attempt.
   [[nodiscard]] bool is_published(const Attempt& attempt) const {
     return !monitor_.is_shared() || published_log_index_ >= attempt.get_log_index();
@@ -181,6 +184,7 @@ class PageReader {
   std::uint64_t last_published_change_count_ = 0;
   alignas(64) std::atomic<LogIndex> published_log_index_ = 0;
   std::atomic<MonotonicTime> published_deadline_ = MonotonicTime::min();
+  std::atomic<std::uint64_t> published_schema_version_ = 0;
   // Every execution locks it, so it shares a cache line only with what it guards.
   alignas(64) mutable Mutex publication_mutex_;
   OpenSnapshot published_ ABSL_GUARDED_BY(publication_mutex_){

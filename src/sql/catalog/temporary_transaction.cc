@@ -227,6 +227,9 @@ class TemporaryTransaction final : public Transaction, public TransactionWrapper
   [[nodiscard]] std::uint64_t get_schema_version() const override {
     return target_.get_schema_version();
   }
+  [[nodiscard]] std::uint64_t get_newest_schema_version() const override {
+    return target_.get_newest_schema_version();
+  }
   Result<void> check_for_interrupt() override { return target_.check_for_interrupt(); }
 
  private:

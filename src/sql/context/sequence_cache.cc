@@ -707,8 +707,13 @@ CounterLog& SequenceCache::get_log(const SequenceSchema& sequence,
 }
 
 // A schema change is acknowledged only when every writer has applied it, so no new snapshot lags.
+// The stored catalog can lag, as after a wait for the lock of a session that has called setval.
 Result<const VersionedCatalog*> SequenceCache::get_newest_catalog() {
-  if (const auto& newest = context_.transaction_state.execution.newest_catalog) return &*newest;
+  const auto& newest = context_.transaction_state.execution.newest_catalog;
+  if (newest && context_.transaction != nullptr &&
+      newest->schema_version >= context_.transaction->get_newest_schema_version()) {
+    return &*newest;
+  }
   return update_newest_catalog(*TRY(context_.independent_runner->begin({})));
 }
 

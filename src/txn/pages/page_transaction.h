@@ -124,6 +124,9 @@ class PageTransaction final : public Transaction, private PageSource {
   void release_savepoint(SavepointId savepoint) override;
   void mark_schema_change(TreeId tree) override { buffer_.mark_schema_change(tree); }
   [[nodiscard]] std::uint64_t get_schema_version() const override { return start_.schema_version; }
+  [[nodiscard]] std::uint64_t get_newest_schema_version() const override {
+    return writer_.get_reader().get_schema_version();
+  }
   Result<void> check_for_interrupt() override;
 
   // Like write_derived for each of writes, which are ordered by tree and key, but defers none.

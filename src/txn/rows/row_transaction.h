@@ -156,6 +156,9 @@ class RowTransaction final : public Transaction {
   [[nodiscard]] std::uint64_t get_schema_version() const override {
     return pages_->get_schema_version();
   }
+  [[nodiscard]] std::uint64_t get_newest_schema_version() const override {
+    return pages_->get_newest_schema_version();
+  }
   Result<void> check_for_interrupt() override { return pages_->check_for_interrupt(); }
 
   // See try_resume_snapshot_renewal.

@@ -203,6 +203,9 @@ class BlockingTransaction final : public Transaction, public TransactionWrapper 
   [[nodiscard]] std::uint64_t get_schema_version() const override {
     return target_.get_schema_version();
   }
+  [[nodiscard]] std::uint64_t get_newest_schema_version() const override {
+    return caller_.run_call([&] { return target_.get_newest_schema_version(); });
+  }
 
   Result<void> check_for_interrupt() override {
     return run_operation([&] { return target_.check_for_interrupt(); });
