@@ -65,6 +65,12 @@ Duration Engine::get_cache_lag() const {
   return writer_.get_sync().get_lag();
 }
 
+bool Engine::has_write_quorums(std::uint8_t slot, TreeId tree) const {
+  const MonitorScope lock = writer_.acquire_lock();
+  const WriterHealth& health = writer_.get_health();
+  return health.has_log_quorum(slot) && health.can_commit_to(get_segment(tree));
+}
+
 bool Engine::has_ended(WriterEpoch writer_epoch) const {
   const MonitorScope lock = writer_.acquire_lock();
   const LogApplier& applier = writer_.get_applier();

@@ -59,6 +59,7 @@ class Engine final : public TransactionManager, private Writer::Observer {
   [[nodiscard]] bool can_commit() const override {
     return is_available() && writer_.get_health().can_commit();
   }
+  [[nodiscard]] bool has_write_quorums(std::uint8_t slot, TreeId tree) const override;
   [[nodiscard]] WriterEpoch get_writer_epoch() const override {
     return {.slot = writer_.get_slot(), .epoch = writer_.get_epoch()};
   }

@@ -178,6 +178,9 @@ class TransactionManager {
   [[nodiscard]] virtual bool is_available() const = 0;
   // Like is_available, but also false while storage serves reads and refuses every write.
   [[nodiscard]] virtual bool can_commit() const = 0;
+  // Returns false while the root of tree, the log of slot or this writer's log lacks a write
+  // quorum.
+  [[nodiscard]] virtual bool has_write_quorums(std::uint8_t slot, TreeId tree) const = 0;
 
   // A transaction can commit only in the epoch in which its execution began.
   [[nodiscard]] virtual WriterEpoch get_writer_epoch() const = 0;

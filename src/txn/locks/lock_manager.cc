@@ -5,6 +5,9 @@
 #include <algorithm>
 #include <limits>
 
+#include "txn/client_fiber.h"
+#include "txn/internal_trees.h"
+
 namespace quorate {
 namespace {
 
@@ -25,6 +28,8 @@ constexpr Duration kMaxPollInterval = 25ms;
 constexpr int kPollBackoffDivisor = 8;
 // A waiter that follows another one of its writer is woken by that one.
 constexpr Duration kFollowerPollInterval = 1000ms;
+// A waiter fails once the release of its first blocker has lacked a write quorum for this long.
+constexpr Duration kQuorumTimeout = 1000ms;
 
 Duration choose_poll_interval(std::span<const LockRequest> blockers, Duration time_since_progress) {
   return std::min(kMaxPollInterval, kPollIntervalPerBlocker * std::ssize(blockers) +
@@ -132,6 +137,7 @@ Result<void> LockManager::wait_for_grant(TransactionRunner& runner, const LockRe
   const MonotonicTime start_time = loop_.get_time();
   MonotonicTime search_time = start_time;
   MonotonicTime progress_time = start_time;
+  std::optional<MonotonicTime> quorum_loss_time;
   std::uint64_t front_position = 0;
   while (true) {
     std::unique_ptr<Transaction> transaction = TRY(runner.begin({}));
@@ -151,6 +157,13 @@ Result<void> LockManager::wait_for_grant(TransactionRunner& runner, const LockRe
     const MonotonicTime now = loop_.get_time();
     if (options.lock_timeout > Duration::zero() && now - start_time >= options.lock_timeout) {
       return make_error(ErrorCode::kLockNotAvailable, "canceling statement due to lock timeout");
+    }
+    if (manager_.has_write_quorums(blockers[0].owner.writer_epoch.slot, kFirstLockTree)) {
+      quorum_loss_time.reset();
+    } else if (!quorum_loss_time) {
+      quorum_loss_time = now;
+    } else if (now - *quorum_loss_time >= kQuorumTimeout) {
+      return make_no_quorum_error();
     }
     if (options.has_other_requests && now - search_time >= options.deadlock_timeout) {
       search_time = now;

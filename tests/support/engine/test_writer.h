@@ -31,6 +31,9 @@ class TestWriter final : public TransactionManager {
     return !is_unavailable && engine_.is_available();
   }
   [[nodiscard]] bool can_commit() const override { return !is_unavailable && engine_.can_commit(); }
+  [[nodiscard]] bool has_write_quorums(std::uint8_t slot, TreeId tree) const override {
+    return engine_.has_write_quorums(slot, tree);
+  }
   [[nodiscard]] WriterEpoch get_writer_epoch() const override { return engine_.get_writer_epoch(); }
   [[nodiscard]] bool has_ended(WriterEpoch writer_epoch) const override {
     return engine_.has_ended(writer_epoch);
