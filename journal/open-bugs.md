@@ -19,7 +19,7 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `discarded_disk_excludes_nodes.py`
 - `salvage_cannot_combine_memberships.py`
 - `large_copy_with_random_keys_blocks_inserts.py`
-- `unrelated_insert_fails_waiting_cursor.py`
+- `unrelated_insert_fails_cursor_with_routine.py`
 - `nowait_of_changed_rows_starves.py`, `new_job_fails_protected_search.py`, `queue_workers_stall_on_shared_counter.py`
 - `large_update_blocks_short_writes.py`
 - `table_lock_holder_gets_needless_conflict.py`

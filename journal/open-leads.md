@@ -67,7 +67,8 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 - Beside a schema change without a change record, the feed can send a write with the new definition before one with the old.
 - With waiting, a one-shot `UPDATE` skips values of a `CYCLE` sequence. Senders of notifications that take 1.2 s run serially.
 - Of two concurrent `force-restart` commands, one can wait 60 s. `cluster verify` took over 100 s on 4,096 nearly empty segments.
-- With waiting, the first `FETCH` of a cursor whose condition updates a counter gets `40001` if another session has updated that counter since `DECLARE`.
+- A `READ COMMITTED` client that retries, and meanwhile waits for its own write on another connection, stalled for over a minute. Its idle time seems to double each reservation.
+- `WaitingScheduleSearchTest` once rejected a schedule of seed 200 on an overloaded machine. By hand, PostgreSQL allows the printed order, and a second run passed.
 - With waiting, an autocommit function with 300,000 reads becomes a large transaction, and gets `40001`. `BEGIN; NOTIFY; SET TRANSACTION` gives `25001`.
 - A logical restore can attach another one of several identical foreign keys of a partition.
 - PostgreSQL rejects the dump of an identity sequence whose bounds or position exceed the type of its column.

@@ -1,5 +1,7 @@
 #include "sql/context/lost_migrations.h"
 
+#include <algorithm>
+
 namespace quorate {
 namespace {
 
@@ -9,7 +11,10 @@ constexpr std::size_t kMaxMigrationCount = 64;
 
 void LostMigrations::add_migration(std::uint64_t statement_hash, LostMigration migration) {
   const MutexLock lock(mutex_);
-  if (migrations_.size() >= kMaxMigrationCount && !migrations_.contains(statement_hash)) return;
+  if (migrations_.size() >= kMaxMigrationCount && !migrations_.contains(statement_hash)) {
+    const auto get_expiry_time = [](const auto& entry) { return entry.second.expiry_time; };
+    migrations_.erase(std::ranges::min_element(migrations_, {}, get_expiry_time));
+  }
   migrations_.insert_or_assign(statement_hash, std::move(migration));
   is_empty_ = false;
 }

@@ -93,11 +93,30 @@ void TableFreezer::record_statement_failure() {
       context_.settings.get_isolation() != IsolationLevel::kReadCommitted) {
     return;
   }
-  for (const TableSchema* table :
-       state.execution.snapshot_catalog->get_shared_part().list_objects<TableSchema>()) {
-    if (context_.used_trees.has_scanned(*table) && is_too_large_to_lock(*table).value_or(false)) {
+  record_table_locks();
+  const auto tables =
+      state.execution.snapshot_catalog->get_shared_part().list_objects<TableSchema>();
+  // The freeze of a table that the migration only consults would delay its writes for nothing.
+  const bool may_copy_table = std::ranges::any_of(
+      context_.get_catalog()->get_shared_part().list_objects<TableSchema>(),
+      [&](const TableSchema* table) {
+        return state.execution.snapshot_catalog->find_object<TableSchema>(table->id) == nullptr;
+      });
+  for (const TableSchema* table : tables) {
+    const bool is_altered = context_.used_trees.get_altered_table_ids().contains(table->id);
+    const bool is_scanned = context_.used_trees.has_scanned(*table);
+    if (is_scanned && is_too_large_to_lock(*table).value_or(false)) {
       context_.freezes.required_table_ids.insert(table->id);
+    } else if (is_scanned && (is_altered || may_copy_table)) {
+      context_.freezes.locked_table_ids.insert(table->id);
     }
+  }
+}
+
+void TableFreezer::record_table_locks() {
+  for (const auto& [id, is_shared] :
+       context_.transaction_state.execution.is_shared_by_locked_table) {
+    context_.freezes.locked_table_ids.insert(id);
   }
 }
 

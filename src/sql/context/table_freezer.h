@@ -47,6 +47,8 @@ class TableFreezer {
   Result<void> freeze_for_reexecution();
   // Call when a statement has failed, before its transaction is discarded.
   void record_statement_failure();
+  // Call when a schema change has lost. Its late retry then freezes the tables of LOCK TABLE.
+  void record_table_locks();
   // Call once the transaction has committed or was discarded. Further calls do nothing.
   void end_transaction();
 

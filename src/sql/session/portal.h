@@ -72,6 +72,8 @@ struct Portal {
   RowStream rows;
   // Set if each fetch computes its own rows, and has to wait for table rows.
   std::shared_ptr<CachedPlan> waiting_plan;
+  // Those fetches run no nested statement, and their snapshot was current at the portal's start.
+  bool has_protected_fetches = false;
   // Set during the first such fetch. Undoing its execution keeps the portal.
   bool is_in_first_fetch = false;
   // See Transaction::confirm_statement.

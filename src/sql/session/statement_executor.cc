@@ -7,12 +7,15 @@
 #include "base/overloaded.h"
 #include "sql/copy/copy_plan.h"
 #include "sql/copy/replayable_input.h"
+#include "sql/ddl/table_lock.h"
+#include "sql/ddl/temporary_definitions.h"
 #include "sql/foreign_key/after_triggers.h"
 #include "sql/plan/privileges.h"
 #include "sql/plan_cache/plan_properties.h"
 #include "sql/replication/published_names.h"
 #include "sql/replication/slot_session.h"
 #include "txn/conflict_error.h"
+#include "txn/waiting/waiting_statement.h"
 
 namespace quorate {
 namespace {
@@ -61,6 +64,21 @@ bool has_concurrent_column_change(const ast::CopyStatement& statement, SessionCo
            const Result<CopyPlan> old_plan = plan_in_catalog(*catalog);
            return old_plan && !has_same_columns(*old_plan, *plan);
          });
+}
+
+// Returns true only if the scans of plan find the same rows at both snapshots.
+Result<bool> has_same_input(const Plan& plan, Transaction& snapshot, Transaction& later_snapshot) {
+  constexpr double kMaxComparedLeafCount = 1024;
+  if (plan.calls_stable_routine || scans_virtual_table(plan)) return false;
+  for (const TableSchema* table : list_scanned_tables(plan)) {
+    if (is_temporary_id(table->id)) continue;
+    const TreeId tree = table->get_clustered_index().tree;
+    if (TRY(snapshot.estimate_leaf_count(tree, {})) > kMaxComparedLeafCount ||
+        TRY(has_changed_rows(snapshot, later_snapshot, tree))) {
+      return false;
+    }
+  }
+  return true;
 }
 
 }  // namespace
@@ -316,6 +334,11 @@ Result<void> StatementExecutor::start_portal(Portal& portal, bool is_standalone)
           },
       },
       statement.get_syntax()->body);
+  if (const auto* definition = tag ? nullptr : statement.find_utility<ast::DdlStatement>();
+      definition != nullptr && tag.error()->code == ErrorCode::kSerializationFailure &&
+      transactions_.has_snapshot() && !has_only_temporary_targets(context_, *definition)) {
+    context_.freezer.record_table_locks();
+  }
   if (!tag) return transactions_.confirm_failure(std::move(tag.error()));
   portal.tag = *tag;
   // A failed statement needs no such test: only ROLLBACK TO continues its transaction.
@@ -388,6 +411,9 @@ Result<CommandTag> StatementExecutor::start_query(
     if (!may_wait || !TRY(try_run_waiting_query(cached_plan, parameters, portal))) {
       portal.rows.open_lazily(context_, cached_plan, parameters, std::move(digest));
       if (may_wait) portal.waiting_plan = cached_plan;
+      portal.has_protected_fetches =
+          may_wait && !plan.calls_volatile_routine && !plan.calls_stable_routine &&
+          WaitingStatement::has_current_snapshot(context_.get_shared_transaction());
     }
   } else if (may_wait) [[unlikely]] {
     TRY(run_waiting_query(cached_plan, parameters, portal,
@@ -413,11 +439,19 @@ Result<void> StatementExecutor::run_waiting_query(const std::shared_ptr<CachedPl
                                                   std::span<const Value> parameters, Portal& portal,
                                                   std::uint64_t row_limit) {
   // A repetition has a later snapshot, which can show rows that followed the Bind or DECLARE.
-  const bool may_repeat = portal.waiting_plan == nullptr || portal.is_started_by_fetch;
+  const std::unique_ptr<Transaction> first_snapshot =
+      portal.waiting_plan == nullptr || portal.is_started_by_fetch
+          ? nullptr
+          : context_.get_shared_transaction().copy_snapshot();
   std::size_t execution_count = 0;
+  bool may_repeat = true;
   bool has_requested_restart = false;
   TRY(transactions_.run_waiting_statement(plan.get(), [&]() -> Result<void> {
-    if (++execution_count > 1 && !may_repeat) return {};
+    if (++execution_count > 1 && first_snapshot && may_repeat) {
+      const auto snapshot = context_.get_shared_transaction().copy_snapshot();
+      may_repeat = TRY(has_same_input(*plan->plan, *first_snapshot, *snapshot));
+    }
+    if (!may_repeat) return {};
     if (std::vector<LockedRow>* rows = context_.statement->locked_rows) rows->clear();
     Result<void> result = portal.rows.open(context_, plan, parameters, /*digest=*/nullptr);
     if (result) result = portal.rows.compute_rows(row_limit);
@@ -426,7 +460,7 @@ Result<void> StatementExecutor::run_waiting_query(const std::shared_ptr<CachedPl
     has_requested_restart = !result && result.error()->code == kRestartRequested;
     return result;
   }));
-  if (execution_count == 1 || may_repeat) return {};
+  if (may_repeat) return {};
   if (!has_requested_restart) return make_conflict_error("a concurrent update");
   // A retry would need the same repetition.
   return make_error(ErrorCode::kFeatureNotSupported,
@@ -443,7 +477,8 @@ Result<bool> StatementExecutor::try_run_waiting_query(const std::shared_ptr<Cach
     Result<bool> result = portal.rows.try_buffer_without_side_effects();
     if (!result) portal.rows.close();
     is_complete = TRY(std::move(result));
-    return {};
+    // The fetches read at this snapshot, so a comparison of the reads so far cannot confirm it.
+    return is_complete ? Result<void>() : context_.row_waiter->require_current_snapshot();
   }));
   return is_complete;
 }
@@ -454,10 +489,20 @@ Result<void> StatementExecutor::compute_waiting_rows(Portal& portal, std::uint64
   const bool is_first_fetch = portal.rows.is_pending();
   if (is_first_fetch) portal.rows.close();
   portal.is_in_first_fetch = is_first_fetch;
-  Result<void> result =
-      is_first_fetch ? run_waiting_query(portal.waiting_plan, portal.parameters, portal, row_limit)
-                     : transactions_.run_unrepeatable_statement(
-                           [&] { return portal.rows.compute_rows(row_limit); });
+  const auto continue_query = [&]() -> Result<bool> {
+    TRY(transactions_.run_unrepeatable_statement(
+        [&] { return portal.rows.compute_rows(row_limit); }));
+    return true;
+  };
+  Result<void> result;
+  if (is_first_fetch) {
+    result = run_waiting_query(portal.waiting_plan, portal.parameters, portal, row_limit);
+  } else {
+    result = (portal.has_protected_fetches ? WaitingStatement::resume_protected_query(
+                                                 context_.get_shared_transaction(), continue_query)
+                                           : continue_query())
+                 .map([](bool) {});
+  }
   portal.is_in_first_fetch = false;
   // The rows are unconfirmed, and the portal can survive the ROLLBACK TO that follows.
   if (!result) portal.rows.close_with_error(result.error());

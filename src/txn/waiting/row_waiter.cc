@@ -221,6 +221,10 @@ Result<void> RowWaiter::suspend_repetition() {
   return statement_ == nullptr ? Result<void>() : statement_->suspend_repetition();
 }
 
+Result<void> RowWaiter::require_current_snapshot() const {
+  return statement_ == nullptr ? Result<void>() : statement_->require_current_snapshot();
+}
+
 // --- Claims ---
 
 bool RowWaiter::has_lost_epoch() const {

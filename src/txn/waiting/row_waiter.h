@@ -110,8 +110,9 @@ class RowWaiter {
   // Call before an effect that no rollback undoes. Fails with kRestartRequested if the execution
   // first needs turns or a newer snapshot. Afterwards, an interactive statement is not repeated.
   Result<void> prepare_side_effect();
-  // See WaitingStatement::suspend_repetition. Has no effect outside an interactive statement.
+  // See WaitingStatement for both. They have no effect outside an interactive statement.
   Result<void> suspend_repetition();
+  [[nodiscard]] Result<void> require_current_snapshot() const;
 
   // Returns the strongest turn that the transaction has or has requested for key.
   [[nodiscard]] std::optional<RowMode> find_mode(TreeId tree, std::string_view key) const;

@@ -40,6 +40,11 @@ bool WaitingStatement::has_protected_snapshot(Transaction& transaction) {
   return rows != nullptr && rows->waiting_.protects_reads;
 }
 
+bool WaitingStatement::has_current_snapshot(Transaction& transaction) {
+  const auto* const rows = dynamic_cast<RowTransaction*>(&transaction);
+  return rows != nullptr && rows->waiting_.has_current_snapshot && rows->moves_for_each_statement();
+}
+
 Result<bool> WaitingStatement::resume_protected_query(Transaction& transaction,
                                                       absl::FunctionRef<Result<bool>()> read) {
   auto* const rows = dynamic_cast<RowTransaction*>(&transaction);
@@ -190,6 +195,11 @@ Result<void> WaitingStatement::prepare_side_effect() {
   TRY(disable_repetition());
   is_suspended_ = false;
   return {};
+}
+
+Result<void> WaitingStatement::require_current_snapshot() const {
+  if (!is_repeatable() || has_current_snapshot_) return {};
+  return make_restart_error("a current snapshot");
 }
 
 Result<void> WaitingStatement::suspend_repetition() {

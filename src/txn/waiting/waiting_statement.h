@@ -36,6 +36,10 @@ class WaitingStatement {
   static Result<bool> resume_protected_query(Transaction& transaction,
                                              absl::FunctionRef<Result<bool>()> read);
 
+  // Returns whether the current statement is known to have missed no earlier commit, and later
+  // reads may be protected.
+  [[nodiscard]] static bool has_current_snapshot(Transaction& transaction);
+
   // Call before the first execution.
   WaitingStatement(RowWaiter& waiter, Transaction& transaction, Options options);
   WaitingStatement(const WaitingStatement&) = delete;
@@ -57,6 +61,10 @@ class WaitingStatement {
 
   // See RowWaiter::prepare_side_effect. A restart needs confirm_execution and restart_execution.
   Result<void> prepare_side_effect();
+
+  // Call if the query reads on after this statement. Fails with kRestartRequested if the snapshot
+  // can lack an acknowledged commit, unless the statement is unrepeatable and so confirms nothing.
+  [[nodiscard]] Result<void> require_current_snapshot() const;
 
   // Like prepare_side_effect, for a routine that may poll and so never end its execution. The later
   // reads are confirmed as they are made, and fail with kSerializationFailure if they miss a
