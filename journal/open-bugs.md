@@ -7,6 +7,7 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `undeclared_rollback_revives_discarded_commit.py`
 - `dump_of_old_view_has_unknown_option.py`, `dump_refuses_aliased_natural_join.py`
 - `upgrade_keeps_faulty_definitions.py`
+- `upgraded_regproc_value_is_not_found.py`
 - `restored_view_reads_system_table.py`
 - `restore_rejects_cyclic_definitions.py`
 - `disconnected_lock_holder_passes_reader.py`

@@ -43,7 +43,9 @@ Result<std::uint32_t> CatalogNameResolver::resolve_oid(TypeId type, std::string_
   if (type == TypeId::kRegproc || type == TypeId::kRegprocedure) {
     // A stored name can outlive its routine, and a restore can load it before that routine.
     const Result<std::uint32_t> oid = resolve_routine_text(context_, name);
-    return context_.is_restoring() || context_.is_loading_dump() ? oid.value_or(0) : oid;
+    const bool is_stored =
+        context_.is_binding_stored_sql || context_.is_restoring() || context_.is_loading_dump();
+    return is_stored ? oid.value_or(0) : oid;
   }
   const Catalog& catalog = *context_.catalog;
   const SearchPath search_path = context_.get_search_path();
