@@ -38,6 +38,8 @@ With that pause, it still rejects the nine seeds below if their two fixes are re
 
 Later seeds showed [a volatile query that counted as a write](../bugs/volatile-query-counts-as-write.md) and [an undone `ALTER TABLE`](../bugs/undone-alter-passes-open-reader.md). CI runs those seeds of the first test.
 Of seeds 0 to 33 of the second, only 18 failed, on [the freeze of a dropped table](../bugs/freeze-of-dropped-table-fails-waiting-session.md). CI runs its seed 0.
+After that fix, seeds 34 to 330 ran once each, on three successive builds, and 293 of 297 passed. Three failed on [a first attempt of another fix](../bugs/late-retry-of-migration-is-not-recorded.md), and passed
+with its final form. Seed 200 failed once, and is an [open lead](../open-leads.md).
 
 The checker has these exemptions:
 
