@@ -594,6 +594,19 @@ void run_cleanup(TransactionManager& manager, TransactionRunner::Body body) {
   if (!result) spdlog::info("could not erase a schema proposal: {}", result.error()->message);
 }
 
+// A row that is written under a new foreign key locks its parent row (get_parent_read_mode).
+void record_locked_parents(StatementContext& context, const UncommittedSchema& schema) {
+  if (!context.used_trees.has_writes()) return;
+  for (const TableSchema* table : schema.catalog->list_objects<TableSchema>()) {
+    for (const ForeignKey& key : table->foreign_keys) {
+      if (!key.is_propagated && context.used_trees.has_written(*table) &&
+          schema.old_catalog.find_object<TableSchema>(key.parent_table_id) != nullptr) {
+        context.freezes.locked_table_ids.insert(key.parent_table_id);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 Result<void> cover_concurrent_writes(StatementContext& context, const UncommittedSchema& schema,
@@ -607,7 +620,10 @@ Result<void> cover_concurrent_writes(StatementContext& context, const Uncommitte
     if (const auto* old_table = schema.old_catalog.find_object<TableSchema>(id))
       TRY(proposer.add_removals(*old_table));
   }
-  if (proposer.has_changed_catalog()) TRY(proposer.add_replaced_counters());
+  if (proposer.has_changed_catalog()) {
+    record_locked_parents(context, schema);
+    TRY(proposer.add_replaced_counters());
+  }
   for (const ObjectId id :
        std::set(schema.unlocked_table_ids.begin(), schema.unlocked_table_ids.end())) {
     const auto* table = schema.catalog->find_object<TableSchema>(id);
