@@ -36,7 +36,8 @@ Four details were added while building them:
 PostgreSQL to pause a first `UPDATE` between its snapshot and its row lock. If no other order matches, the checker now arranges that with a trigger.
 With that pause, it still rejects the nine seeds below if their two fixes are removed. The second test ran five seeds of 200.
 
-Later seeds showed [a volatile query that counted as a write](../bugs/volatile-query-counts-as-write.md) and [an undone `ALTER TABLE`](../bugs/undone-alter-passes-open-reader.md). CI runs those seeds of the first test.
+Later seeds showed [a volatile query that counted as a write](../bugs/volatile-query-counts-as-write.md) and [an undone `ALTER TABLE`](../bugs/undone-alter-passes-open-reader.md). CI runs those seeds of the first test. After both fixes, seeds 0 to 338 had seven mismatches in 339,000 schedules: 49, 58, 83, 137, 208, 222 and 308. Each matches with the pause.
+With it, seeds 400 to 684 had none in 285,000.
 Of seeds 0 to 33 of the second, only 18 failed, on [the freeze of a dropped table](../bugs/freeze-of-dropped-table-fails-waiting-session.md). CI runs its seed 0.
 After that fix, seeds 34 to 330 ran once each, on three successive builds, and 293 of 297 passed. Three failed on [a first attempt of another fix](../bugs/late-retry-of-migration-is-not-recorded.md), and passed
 with its final form. Seed 200 failed once, and is an [open lead](../open-leads.md).
