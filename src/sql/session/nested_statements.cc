@@ -79,6 +79,17 @@ bool has_moved_fields(const Catalog& old_catalog, const Catalog& catalog) {
   });
 }
 
+// Returns the types of the parameters, and of the row variables that are passed as their fields.
+std::vector<Type> list_input_types(const NestedStatement& statement, const Portal& portal) {
+  const std::span<const Type> parameter_types = portal.statement->get_parameter_types();
+  std::vector<Type> types(parameter_types.begin(), parameter_types.end());
+  if (statement.names == nullptr) return types;
+  for (const NamedParameter& entry : statement.names->entries) {
+    if (entry.row_type != TypeId::kRecord) types.push_back({entry.row_type});
+  }
+  return types;
+}
+
 // Makes the context use another snapshot, and increments depth, until it is destroyed.
 class SnapshotScope {
  public:
@@ -119,12 +130,13 @@ class SnapshotScope {
     return true;
   }
 
-  // The caller interprets the rows of plan with the older catalog.
-  [[nodiscard]] Result<void> check_result_types(const Plan& plan) const {
+  // The caller has built the parameters of plan, and interprets its rows, with the older catalog.
+  [[nodiscard]] Result<void> check_exchanged_types(const Plan& plan,
+                                                   std::span<const Type> parameter_types) const {
     const Catalog& old_catalog = old_catalog_->get_shared_part();
     const Catalog& catalog = context_.catalog->get_shared_part();
-    const auto may_have_changed = [&](const ResultColumn& column) {
-      const TypeId type = get_scalar_type(column.type.get_declared_id());
+    const auto may_have_changed = [&](const Type& value_type) {
+      const TypeId type = get_scalar_type(value_type.get_declared_id());
       if (type == TypeId::kRecord) return true;
       // A user type can contain any other.
       return is_user_type(type) &&
@@ -132,7 +144,8 @@ class SnapshotScope {
               old_catalog.list_objects<TypeSchema>() != catalog.list_objects<TypeSchema>());
     };
     if (old_catalog.get_change_count() == catalog.get_change_count() ||
-        std::ranges::none_of(plan.columns, may_have_changed)) {
+        (std::ranges::none_of(plan.columns, may_have_changed, &ResultColumn::type) &&
+         std::ranges::none_of(parameter_types, may_have_changed))) {
       return {};
     }
     return make_conflict_error("a concurrent schema change");
@@ -266,7 +279,7 @@ Result<NestedResult> NestedStatementExecutor::execute_statement(const NestedStat
     snapshot_scope.emplace(context_, std::move(snapshot), snapshot_depth_);
     if (TRY(snapshot_scope->load_newer_catalog())) {
       plan = TRY(prepare_portal(statement, portal));
-      TRY(snapshot_scope->check_result_types(*plan->plan));
+      TRY(snapshot_scope->check_exchanged_types(*plan->plan, list_input_types(statement, portal)));
     }
   }
   TRY(start_portal(plan, portal));
