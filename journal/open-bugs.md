@@ -5,6 +5,7 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 
 - `move_node_on_partitioned_node.py`, `force_restart_on_both_sides.py`, `removed_nodes_revive_old_membership.py`
 - `undeclared_rollback_revives_discarded_commit.py`
+- `forced_restart_beside_old_copies_repeats_sequence_value.py`
 - `dump_of_old_view_has_unknown_option.py`, `dump_refuses_aliased_natural_join.py`
 - `upgrade_keeps_faulty_definitions.py`
 - `upgraded_regproc_value_is_not_found.py`
