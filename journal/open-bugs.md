@@ -14,6 +14,7 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `disconnected_lock_holder_passes_reader.py`
 - `second_schema_change_misses_violation.py`
 - `read_committed_readers_see_opposite_orders.py`
+- `record_variable_ignores_column_collation.py`
 - `pooled_iso_client_inherits_date_order.py`, `pooled_startup_mdy_counts_as_choice.py`
 - `computed_sequence_block_overlaps_other_range.py`
 - `log_catch_up_uses_disk_reserve.py`

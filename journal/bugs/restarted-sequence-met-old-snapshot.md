@@ -21,6 +21,7 @@ and its own earlier values. The snapshot's counter is read only for a range of a
 The first version applied only after the use of a table. Another tester showed that the `nextval` can precede it (`early_nextval_collides_with_old_snapshot.py`).
 The second failed even a single `SELECT nextval` (a third tester, `sequence_reset_fails_single_nextval.py`), so it now omits a transaction in which no table can follow at that snapshot.
 That also omitted the first statement of a pipeline (a fourth tester, `flushed_nextval_collides_with_old_snapshot.py`). Only a statement that is known to be the whole transaction is now exempt.
+With an explicit `CACHE`, the transaction's own last value was not recorded (a fifth tester, `restart_repeats_own_value_with_explicit_cache.py`). `State::transaction_value` now has it for every sequence.
 
 ## Cost
 
@@ -28,4 +29,4 @@ An insert beside a `setval(s, max(id))` that moves back into unused reserved val
 
 ## Test
 
-The five scripts, in `tests/regressions`. They fail without the fix.
+The six scripts, in `tests/regressions`. They fail without the fix.

@@ -103,8 +103,9 @@ class ExpressionBinder {
     const auto index = static_cast<std::uint32_t>(parameter.number - 1);
     if (frame.named_parameters != nullptr && !frame.is_enforcing_foreign_keys &&
         frame.named_parameters->declared_types.at(index).is_domain()) {
-      return make_expression(plan::ParameterReference{index},
-                             frame.named_parameters->declared_types[index]);
+      return Expression{.node = plan::ParameterReference{index},
+                        .type = frame.named_parameters->declared_types[index],
+                        .collation = get_variable_collation(state_)};
     }
     std::vector<Type>& types = state_.plan.parameter_types;
     if (index >= types.size()) types.resize(index + 1);
@@ -112,6 +113,7 @@ class ExpressionBinder {
     const Type type = is_untyped ? Type{TypeId::kUnknown} : types[index];
     Expression reference = make_expression(plan::ParameterReference{index, parameter.is_literal},
                                            type.get_base_type());
+    reference.collation = get_variable_collation(state_);
     // The value was read as the base type.
     if (type.is_domain()) return coerce_expression(state_, std::move(reference), type);
     return reference;

@@ -8,6 +8,7 @@
 #include "sql/binder/bind_variable.h"
 #include "sql/binder/bind_window.h"
 #include "sql/binder/coercion.h"
+#include "sql/binder/collation.h"
 #include "sql/catalog/extensions.h"
 #include "sql/catalog/object_names.h"
 #include "sql/parser/parser.h"
@@ -391,6 +392,9 @@ Result<Expression> make_routine_call(StatementState& state, const Candidate& can
     if (!routine.takes_argument(routine.parameters[index])) continue;
     result.operands.push_back(TRY(take_argument(state, candidate, index, type, arguments)));
   }
+  result.collation = derive_collation(result.operands);
+  call.has_c_collation =
+      result.collation == plan::Collation::kC || result.collation == plan::Collation::kExplicitC;
   if (routine.has_output_record()) {
     call.output_fields = list_output_fields(routine, call);
     result.type = make_record_type(state, call.output_fields);

@@ -5,6 +5,7 @@
 
 #include "sql/binder/bind_record.h"
 #include "sql/binder/coercion.h"
+#include "sql/catalog/column_collation.h"
 
 namespace quorate::binder {
 namespace {
@@ -25,6 +26,18 @@ bool names_column(const Scope& scope, const ast::ColumnReference& reference) {
          find_whole_row(scope, reference) != nullptr;
 }
 
+// The field of a table's row has the collation of its column.
+plan::Collation get_field_collation(const Catalog& catalog, TypeId row_type,
+                                    std::string_view name) {
+  const CatalogObject* const object = catalog.find_type_object(row_type);
+  if (object == nullptr) return plan::Collation::kDefault;
+  const std::span<const ColumnSchema> columns = get_object_columns(*object);
+  const auto column = std::ranges::find(columns, name, &ColumnSchema::name);
+  return column != columns.end() && has_c_collation(catalog, get_object_id(*object), *column)
+             ? plan::Collation::kC
+             : plan::Collation::kDefault;
+}
+
 Result<Expression> bind_entry(const Clause& clause, const NamedParameter& entry) {
   const auto bind_parameter = [&](std::size_t offset) {
     const auto index = static_cast<std::uint32_t>(entry.number - 1 + offset);
@@ -32,7 +45,11 @@ Result<Expression> bind_entry(const Clause& clause, const NamedParameter& entry)
         plan::ParameterReference{index},
         clause.state.context.statement->named_parameters->declared_types.at(index));
   };
-  if (entry.kind == NamedParameter::Kind::kValue) return bind_parameter(0);
+  if (entry.kind == NamedParameter::Kind::kValue) {
+    Expression value = bind_parameter(0);
+    value.collation = get_variable_collation(clause.state);
+    return value;
+  }
   TRY(clause.state.count_expanded_nodes(entry.field_names.size()));
   clause.state.count_steps(entry.field_names.size());
   std::vector<OutputColumn> fields;
@@ -58,8 +75,10 @@ Result<Expression> bind_field(const Clause& clause, const NamedParameter& record
     return make_error(ErrorCode::kUndefinedColumn, R"(record "{}" has no field "{}")", record.name,
                       name);
   }
-  return bind_entry(
-      clause, {.number = record.number + static_cast<int>(field - record.field_names.begin())});
+  Expression value = TRY(bind_entry(
+      clause, {.number = record.number + static_cast<int>(field - record.field_names.begin())}));
+  value.collation = get_field_collation(*clause.state.context.catalog, record.row_type, name);
+  return value;
 }
 
 // The omitted upper bound of a slice is the maximum.
@@ -103,6 +122,14 @@ Result<std::optional<Expression>> bind_variable(const Clause& clause,
   }
   return is_field && !reference.column.empty() ? bind_field(clause, *entry, reference.column)
                                                : bind_entry(clause, *entry);
+}
+
+plan::Collation get_variable_collation(const StatementState& state) {
+  const StatementFrame& frame = *state.context.statement;
+  return frame.named_parameters != nullptr && !frame.is_enforcing_foreign_keys &&
+                 frame.named_parameters->has_c_collation
+             ? plan::Collation::kC
+             : plan::Collation::kDefault;
 }
 
 bool is_trigger_argument_array(const StatementState& state, const Expression& expression) {

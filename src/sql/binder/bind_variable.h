@@ -21,4 +21,7 @@ Result<std::optional<Expression>> bind_variable(const Clause& clause,
 // Adds offset to the integer subscript. The value of TG_ARGV starts at 1, like every array.
 Result<Expression> shift_trigger_subscript(StatementState& state, Expression subscript, int offset);
 
+// Returns the collation of the scalar variables and the arguments of the running routine.
+[[nodiscard]] plan::Collation get_variable_collation(const StatementState& state);
+
 }  // namespace quorate::binder

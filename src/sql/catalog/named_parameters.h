@@ -40,6 +40,8 @@ struct NamedParameters {
   int argument_count = 0;
   // The number of TG_ARGV, whose subscripts start at 0, or else 0.
   int trigger_arguments_number = 0;
+  // See RoutineCall.
+  bool has_c_collation = false;
 };
 
 }  // namespace quorate

@@ -92,6 +92,8 @@ struct RoutineCall {
   Type result_type;
   // Empty unless RoutineSchema::has_output_record.
   std::vector<RecordField> output_fields;
+  // The arguments have the collation "C", which then applies to all scalar variables.
+  bool has_c_collation = false;
 };
 
 inline constexpr ErrorCode kInvalidFunctionDefinition{pack_sqlstate("42P13")};

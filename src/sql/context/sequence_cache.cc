@@ -189,10 +189,8 @@ Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequenc
     if (context_.transaction != nullptr &&
         range.schema_version > context_.transaction->get_schema_version() &&
         is_snapshot_counter(sequence, get_own_parameters(sequence))) {
-      const bool has_own_value = state.taken && is_in_transaction(state.taken->statement_number);
-      if (TRY(repeats_visible_value(
-              context_, sequence, range.parameters, range.counter, range.next_value,
-              has_own_value ? std::optional(state.taken->value) : std::nullopt, known_counter))) {
+      if (TRY(repeats_visible_value(context_, sequence, range.parameters, range.counter,
+                                    range.next_value, state.transaction_value, known_counter))) {
         range = {};
         state.written_counter = known_counter;
         log.discard_values_after_assignment();
@@ -247,6 +245,7 @@ bool SequenceCache::is_recent_value(std::int64_t value) const {
 
 void SequenceCache::record_taken_value(State& state, std::int64_t value,
                                        bool may_be_outdated) const {
+  state.transaction_value = value;
   if (state.range.parameters.cache_size) {
     state.taken.reset();
   } else if (state.range.size > 0) {
@@ -329,6 +328,7 @@ Result<void> SequenceCache::set_position(const SequenceSchema& sequence,
     context_.transaction_state.execution.newest_catalog.reset();
     state.range = {};
     state.taken.reset();
+    state.transaction_value.reset();
     context_.transaction_state.sequence_log.get_counter_log(sequence.id, counter_key)
         .record_assignment(position);
   }
@@ -659,6 +659,7 @@ void SequenceCache::end_transaction() {
   replaced_counters_.end_transaction();
   for (State* state : used_states_) {
     state->is_used = false;
+    state->transaction_value.reset();
     state->unconfirmed_counter.reset();
     if (state->uncached_transaction_count > 0) --state->uncached_transaction_count;
   }

@@ -130,6 +130,8 @@ class SequenceCache {
     Range range;
     // Absent after a setval.
     std::optional<TakenValue> taken;
+    // The last result of nextval in the current transaction, with any CACHE. Absent after a setval.
+    std::optional<std::int64_t> transaction_value;
     // As this session last stored it, or at the end of the spare range that it has taken since.
     std::optional<SequenceCounter> written_counter;
     // When a call last needed the newest range.

@@ -45,8 +45,10 @@ struct NodeEquivalence {
   bool operator()(const SystemCall& left, const SystemCall& right) const {
     const auto& left_routine = left.function->routine;
     const auto& right_routine = right.function->routine;
-    return left_routine && right_routine ? left_routine->id == right_routine->id
-                                         : left.function == right.function;
+    return left_routine && right_routine
+               ? left_routine->id == right_routine->id &&
+                     left_routine->has_c_collation == right_routine->has_c_collation
+               : left.function == right.function;
   }
   bool operator()(Comparison left, Comparison right) const { return left == right; }
   bool operator()(const ArrayComparison& left, const ArrayComparison& right) const {

@@ -76,15 +76,15 @@ Result<Program> compile_routine(const RoutineSchema& routine) {
 }
 
 Result<std::shared_ptr<CompiledProgram>> RoutineCache::get_program(
-    const std::shared_ptr<const Catalog>& catalog, const RoutineSchema& routine,
-    ObjectId table_id) {
-  const std::pair key(routine.id, table_id);
+    const std::shared_ptr<const Catalog>& catalog, const RoutineSchema& routine, ObjectId table_id,
+    bool has_c_collation) {
+  const std::tuple key(routine.id, table_id, has_c_collation);
   if (const auto entry = entries_.find(key);
       entry != entries_.end() && entry->second.routine.get() == &routine) {
     return entry->second.program;
   }
-  auto program =
-      std::make_shared<CompiledProgram>(CompiledProgram{.program = TRY(compile_routine(routine))});
+  auto program = std::make_shared<CompiledProgram>(CompiledProgram{
+      .program = TRY(compile_routine(routine)), .has_c_collation = has_c_collation});
   if (entries_.size() == kMaxEntryCount || source_bytes_ > kMaxSourceBytes) {
     entries_.clear();
     source_bytes_ = 0;

@@ -3,7 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <memory>
-#include <utility>
+#include <tuple>
 
 #include "sql/plpgsql/sql_runner.h"
 
@@ -21,10 +21,10 @@ Result<Program> compile_routine(const RoutineSchema& routine);
 class RoutineCache {
  public:
   // routine is in catalog. A trigger function has a program for each table_id, because its plans
-  // depend on the columns. Can suspend.
+  // depend on the columns, and any other routine for each collation. Can suspend.
   Result<std::shared_ptr<CompiledProgram>> get_program(
       const std::shared_ptr<const Catalog>& catalog, const RoutineSchema& routine,
-      ObjectId table_id);
+      ObjectId table_id, bool has_c_collation);
 
  private:
   struct Entry {
@@ -32,7 +32,7 @@ class RoutineCache {
     std::shared_ptr<CompiledProgram> program;
   };
 
-  absl::flat_hash_map<std::pair<ObjectId, ObjectId>, Entry> entries_;
+  absl::flat_hash_map<std::tuple<ObjectId, ObjectId, bool>, Entry> entries_;
   std::size_t source_bytes_ = 0;
 };
 

@@ -143,8 +143,8 @@ Result<Value> run_body(SessionContext& context, const RoutineSchema& routine,
   const auto& [call, arguments, rows, trigger] = invocation;
   std::shared_ptr<RoutineCache>& cache = context.shared.routines;
   if (!cache) cache = std::make_shared<RoutineCache>();
-  const std::shared_ptr<CompiledProgram> compiled =
-      TRY(cache->get_program(catalog, routine, trigger == nullptr ? 0 : trigger->table->id));
+  const std::shared_ptr<CompiledProgram> compiled = TRY(cache->get_program(
+      catalog, routine, trigger == nullptr ? 0 : trigger->table->id, call.has_c_collation));
   const Program& program = compiled->program;
   context.statement->trigger_call = trigger;
   RoutineScope scope(context, routine);

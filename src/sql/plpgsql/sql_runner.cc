@@ -310,7 +310,8 @@ Result<NestedResult> SqlRunner::execute_dynamic_query(const Query& query, RowCon
 
 Result<BoundSql> SqlRunner::bind_sql(const Sql& sql) const {
   using enum NamedParameter::Kind;
-  BoundSql bound{.names = {.conflict_policy = program_.conflict_policy}};
+  BoundSql bound{.names = {.conflict_policy = program_.conflict_policy,
+                           .has_c_collation = compiled_.has_c_collation}};
   std::vector<NamedParameter>& entries = bound.names.entries;
   std::vector<Type>& types = bound.names.declared_types;
   const WordSet words(sql.text);

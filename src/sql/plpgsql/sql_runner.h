@@ -17,6 +17,8 @@ struct BoundSql;
 // A program with what its runs have bound. The sessions of one thread share that of a routine.
 struct CompiledProgram {
   Program program;
+  // See RoutineCall.
+  bool has_c_collation = false;
   std::shared_ptr<TypeCache> types;
   absl::flat_hash_map<const Sql*, std::shared_ptr<BoundSql>> bound_statements;
 };
