@@ -13,6 +13,7 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `restore_rejects_cyclic_definitions.py`
 - `disconnected_lock_holder_passes_reader.py`
 - `second_schema_change_misses_violation.py`
+- `routine_prints_new_table_as_number.py`
 - `read_committed_readers_see_opposite_orders.py`
 - `record_variable_ignores_column_collation.py`
 - `pooled_iso_client_inherits_date_order.py`, `pooled_startup_mdy_counts_as_choice.py`

@@ -7,6 +7,7 @@
 #include "sql/context/parallel_tasks.h"
 #include "sql/context/temporary_objects.h"
 #include "sql/plan/privileges.h"
+#include "txn/conflict_error.h"
 #include "txn/sharded_trees.h"
 #include "types/formats/integer_format.h"
 
@@ -254,6 +255,16 @@ void SessionContext::add_warning(ErrorCode code, std::string message) {
 }
 
 Result<void> SessionContext::record_catalog_read() {
+  // A routine's query may have returned rows of the transaction that has changed the schema.
+  const ExecutionState& execution = transaction_state.execution;
+  const auto is_outdated = [&](const Catalog& candidate) {
+    return candidate.get_shared_part().get_change_count() < execution.nested_catalog_change_count;
+  };
+  // A catalog with uncommitted changes has no change count.
+  if (transaction != nullptr && execution.snapshot_catalog &&
+      is_outdated(*execution.snapshot_catalog) && is_outdated(*catalog)) {
+    return make_conflict_error("a concurrent schema change");
+  }
   if (transaction != nullptr && !is_one_shot() &&
       transaction_state.execution.has_writing_statement &&
       settings.get_isolation() == IsolationLevel::kReadCommitted) {

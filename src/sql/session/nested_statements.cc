@@ -113,7 +113,7 @@ class SnapshotScope {
 
   // Returns false if the snapshot has the schema version of the transaction.
   Result<bool> load_newer_catalog() {
-    const ExecutionState& execution = context_.transaction_state.execution;
+    ExecutionState& execution = context_.transaction_state.execution;
     if (snapshot_->get_schema_version() == execution.snapshot_schema_version) return false;
     TRY(context_.load_catalog(*snapshot_));
     TRY(check_relation_changes(context_, *context_.runner, *execution.snapshot_catalog,
@@ -127,6 +127,8 @@ class SnapshotScope {
          has_moved_fields<TypeSchema>(old_catalog, catalog))) {
       return make_conflict_error("a concurrent change of a row type");
     }
+    if (catalog.get_change_count() > old_catalog.get_change_count())
+      execution.nested_catalog_change_count = catalog.get_change_count();
     return true;
   }
 
