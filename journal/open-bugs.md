@@ -8,14 +8,15 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `forced_restart_beside_old_copies_repeats_sequence_value.py`
 - `dump_of_old_view_has_unknown_option.py`, `dump_refuses_aliased_natural_join.py`
 - `upgrade_keeps_faulty_definitions.py`
+- `upgrade_misses_renaming_without_tables.py`
 - `upgraded_regproc_value_is_not_found.py`
 - `restored_view_reads_system_table.py`
 - `restore_rejects_cyclic_definitions.py`
 - `disconnected_lock_holder_passes_reader.py`
 - `second_schema_change_misses_violation.py`
-- `routine_prints_new_table_as_number.py`
 - `read_committed_readers_see_opposite_orders.py`
-- `record_variable_ignores_column_collation.py`
+- `selected_field_ignores_column_collation.py`
+- `concatenated_domain_array_keeps_literal.py`
 - `pooled_iso_client_inherits_date_order.py`, `pooled_startup_mdy_counts_as_choice.py`
 - `computed_sequence_block_overlaps_other_range.py`
 - `log_catch_up_uses_disk_reserve.py`

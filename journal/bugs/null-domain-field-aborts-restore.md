@@ -15,7 +15,7 @@ of its fields, but its text input does.
 
 ## Fix
 
-Under `quorate.restore_mode`, no domain rejects `NULL`. That also restores the existing backups.
+Under `quorate.restore_mode`, no domain rejects `NULL` outside a routine. That also restores the existing backups.
 
 ## Cost
 

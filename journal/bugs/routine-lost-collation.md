@@ -17,7 +17,7 @@ Variables were bound with a type only, and a call had no collation.
 As in PostgreSQL, the arguments give a collation to the call, its result and its scalar variables. A routine is compiled once for each collation.
 The field of a table's row has the collation of its column.
 
-A `record` or `%TYPE` variable and the result of a routine in `FROM` still have the default. That was not attempted.
+[A later fix](routine-got-wrong-collation.md) covers `record` and `%TYPE` variables, and a routine in `FROM`.
 
 ## Cost
 
@@ -25,4 +25,4 @@ A routine that gets a `name`, such as `current_user`, now changes only the case 
 
 ## Test
 
-That script and `tests/sql/scripts/routine_collations.sql`. The remainder is the expected failure `record_variable_ignores_column_collation.py`.
+That script and `tests/sql/scripts/routine_collations.sql`.

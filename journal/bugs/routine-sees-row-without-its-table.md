@@ -19,8 +19,8 @@ whose catalog has no change count.
 
 ## Cost
 
-That `40001` also follows an unrelated schema change. Casts and the text of a `regclass` still use the older catalog without an error. No fix of that was attempted.
+That `40001` also follows an unrelated schema change. Casts and the text of a `regclass` have [their own fix](routine-printed-new-table-as-number.md).
 
 ## Test
 
-The script, in `tests/regressions`. `tests/known_issues/routine_prints_new_table_as_number.py` is expected to fail.
+The script, in `tests/regressions`.

@@ -44,4 +44,5 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         check_inserted_ids(connection, "directory", [34])
 
 
-run_reproduction(reproduce_bug)
+if __name__ == "__main__":
+    run_reproduction(reproduce_bug)

@@ -370,6 +370,19 @@ std::vector<RecordField> list_output_fields(const RoutineSchema& routine, const 
   return fields;
 }
 
+// As in PostgreSQL, only the written arguments count, with their collations before the conversion.
+// An untyped literal has that of its parameter.
+plan::Collation derive_call_collation(const Candidate& candidate,
+                                      std::span<const Expression> arguments) {
+  plan::Collation collation = derive_collation(arguments);
+  for (std::size_t index = 0; index < arguments.size(); ++index) {
+    const Type type = candidate.routine->parameters[candidate.parameter_indexes[index]].type;
+    if (arguments[index].type.id == TypeId::kUnknown && get_scalar_type(type.id) == TypeId::kName)
+      collation = std::max(collation, plan::Collation::kC);
+  }
+  return collation;
+}
+
 Result<Expression> make_routine_call(StatementState& state, const Candidate& candidate,
                                      std::vector<Expression>& arguments) {
   const RoutineSchema& routine = *candidate.routine;
@@ -384,7 +397,8 @@ Result<Expression> make_routine_call(StatementState& state, const Candidate& can
   TRY(read_domain_operands(state, arguments, polymorphic_types));
   RoutineCall call{.id = routine.id};
   call.result_type = TRY(instantiate_type(routine.result_type, candidate.overload, types));
-  Expression result{.type = call.result_type};
+  Expression result{.type = call.result_type,
+                    .collation = derive_call_collation(candidate, arguments)};
   for (std::size_t index = 0; index < routine.parameters.size(); ++index) {
     const Type type =
         TRY(instantiate_type(routine.parameters[index].type, candidate.overload, types));
@@ -392,7 +406,6 @@ Result<Expression> make_routine_call(StatementState& state, const Candidate& can
     if (!routine.takes_argument(routine.parameters[index])) continue;
     result.operands.push_back(TRY(take_argument(state, candidate, index, type, arguments)));
   }
-  result.collation = derive_collation(result.operands);
   call.has_c_collation =
       result.collation == plan::Collation::kC || result.collation == plan::Collation::kExplicitC;
   if (routine.has_output_record()) {
@@ -480,6 +493,7 @@ const RoutineSchema* find_called_routine(const StatementState& state,
 plan::SetFunctionCall make_set_routine_call(StatementState& state, Expression call) {
   const RoutineSchema& routine = *find_called_routine(state, call);
   plan::SetFunctionCall result{.name = routine.name};
+  apply_collation(derive_collation(call), result.function);
   std::vector<SetFunctionColumn>& columns = result.function.columns;
   if (const std::optional<RoutineCall>& bound =
           call.get_if<plan::SystemCall>()->function->routine) {

@@ -47,7 +47,8 @@ Result<Expression> bind_entry(const Clause& clause, const NamedParameter& entry)
   };
   if (entry.kind == NamedParameter::Kind::kValue) {
     Expression value = bind_parameter(0);
-    value.collation = get_variable_collation(clause.state);
+    if (!entry.c_collation_flags.empty() && entry.c_collation_flags.front())
+      value.collation = plan::Collation::kC;
     return value;
   }
   TRY(clause.state.count_expanded_nodes(entry.field_names.size()));
@@ -75,9 +76,11 @@ Result<Expression> bind_field(const Clause& clause, const NamedParameter& record
     return make_error(ErrorCode::kUndefinedColumn, R"(record "{}" has no field "{}")", record.name,
                       name);
   }
-  Expression value = TRY(bind_entry(
-      clause, {.number = record.number + static_cast<int>(field - record.field_names.begin())}));
-  value.collation = get_field_collation(*clause.state.context.catalog, record.row_type, name);
+  const auto index = static_cast<int>(field - record.field_names.begin());
+  Expression value = TRY(bind_entry(clause, {.number = record.number + index}));
+  value.collation = record.row_type == TypeId::kRecord && record.c_collation_flags.at(index)
+                        ? plan::Collation::kC
+                        : get_field_collation(*clause.state.context.catalog, record.row_type, name);
   return value;
 }
 

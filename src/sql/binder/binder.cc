@@ -3,6 +3,7 @@
 #include "sql/binder/bind_expression.h"
 #include "sql/binder/bind_query.h"
 #include "sql/binder/coercion.h"
+#include "sql/binder/collation.h"
 #include "sql/catalog/object_names.h"
 #include "sql/parser/parser.h"
 #include "sql/plan/traversal.h"
@@ -103,7 +104,8 @@ Result<Plan> bind_statement(const ast::Query& query, StatementContext& context,
     // The typmod of a record has a meaning only within the statement.
     const Type type = column.value.type;
     plan.columns.push_back({std::move(column.name),
-                            get_scalar_type(type.id) == TypeId::kRecord ? Type{type.id} : type});
+                            get_scalar_type(type.id) == TypeId::kRecord ? Type{type.id} : type,
+                            binder::derive_column_collation(column.value) == plan::Collation::kC});
   }
   plan.query = TRY(finish_query(state, std::move(bound)));
   if (plan.call_outputs && plan.call_outputs->empty()) plan.returns_rows = false;

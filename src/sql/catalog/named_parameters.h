@@ -26,6 +26,8 @@ struct NamedParameter {
   std::vector<std::string> field_names;
   // Also true for a kValue of a composite type.
   bool has_fields = false;
+  // For a kValue, or for each field, whether it has the collation "C".
+  std::vector<bool> c_collation_flags;
   // The composite type of a kRecord, if it has one.
   TypeId row_type = TypeId::kRecord;
 };

@@ -16,6 +16,7 @@ namespace {
 struct RenamingCandidate {
   PublicationRenaming renaming;
   ObjectId previous_version_id = 0;
+  ObjectId table_id = 0;
   // The tables whose latest version then had the new name without the old one.
   std::set<ObjectId> new_name_table_ids;
 };
@@ -72,7 +73,8 @@ Result<std::vector<RenamingCandidate>> list_renaming_candidates(Transaction& tra
     // One statement gives consecutive ids to the versions of all tables of its publication.
     if (renaming && (std::exchange(last_changed_id, id) + 1 != id ||
                      candidates.back().renaming.old_name != renaming->old_name)) {
-      RenamingCandidate& candidate = candidates.emplace_back(*renaming, previous.id);
+      RenamingCandidate& candidate =
+          candidates.emplace_back(*renaming, previous.id, version.description.table.id);
       for (const auto& [table_id, latest] : latest_versions) {
         if (has_entry(latest.description, renaming->new_name) &&
             !has_entry(latest.description, renaming->old_name)) {
@@ -85,10 +87,34 @@ Result<std::vector<RenamingCandidate>> list_renaming_candidates(Transaction& tra
   return candidates;
 }
 
+// Returns the id of the member of publication that lists the table of candidate. ADD TABLE and
+// SET TABLE allocate it, and a renaming keeps it.
+std::optional<ObjectId> find_member_id(const PublicationSchema& publication,
+                                       const RenamingCandidate& candidate) {
+  const auto member =
+      std::ranges::find(publication.members, candidate.table_id, &PublicationMember::object_id);
+  return member == publication.members.end() ? std::nullopt : std::optional(member->id);
+}
+
+// Returns whether the table of candidate has joined publication between its two versions, when that
+// had other tables. Without them, the member can come from a SET TABLE that has changed nothing.
+bool has_gained_table(const PublicationSchema& publication, const RenamingCandidate& candidate) {
+  const std::optional<ObjectId> member_id = find_member_id(publication, candidate);
+  return member_id > candidate.previous_version_id &&
+         member_id < candidate.renaming.first_version_id &&
+         (!candidate.new_name_table_ids.empty() || std::ranges::any_of(
+                                                       publication.members,
+                                                       [&](const PublicationMember& member) {
+                                                         return member.id <
+                                                                candidate.previous_version_id;
+                                                       }));
+}
+
 // Returns whether publication, which had the new name after candidate, cannot have had the old one.
 bool contradicts_renaming(const Catalog& catalog, const PublicationSchema& publication,
                           const RenamingCandidate& candidate) {
   return publication.id > candidate.previous_version_id ||
+         has_gained_table(publication, candidate) ||
          std::ranges::any_of(publication.members, [&](const PublicationMember& member) {
            // A partitioned member need not have an entry.
            const auto* table = catalog.find_object<TableSchema>(member.object_id);
@@ -113,10 +139,12 @@ Result<std::vector<PublicationRenaming>> infer_legacy_renamings(Transaction& tra
     const PublicationRenaming& renaming = candidate.renaming;
     const PublicationSchema*& new_holder = publications[renaming.new_name];
     const PublicationSchema*& old_holder = publications[renaming.old_name];
-    if (new_holder == nullptr || contradicts_renaming(catalog, *new_holder, candidate) ||
-        (old_holder != nullptr && old_holder->id < renaming.first_version_id)) {
+    if (new_holder == nullptr || contradicts_renaming(catalog, *new_holder, candidate)) continue;
+    // An older holder of the old name can have taken it afterwards, by a renaming without tables.
+    const std::optional<ObjectId> member_id = find_member_id(*new_holder, candidate);
+    const bool has_kept_table = member_id && *member_id < candidate.previous_version_id;
+    if (!has_kept_table && old_holder != nullptr && old_holder->id < renaming.first_version_id)
       continue;
-    }
     old_holder = std::exchange(new_holder, nullptr);
     renamings.push_back(renaming);
   }

@@ -244,7 +244,8 @@ Result<void> ReplacedCounters::advance_replaced_counters(Transaction& transactio
     if (!advances && !is_assignment) return {};
     SequenceCounter new_counter = advances ? counter : old_counter;
     // The new generation discards the ranges that precede the position of a setval.
-    new_counter.generation = old_counter.generation + (is_assignment ? 1 : 0);
+    new_counter.generation = old_counter.generation;
+    if (is_assignment) new_counter.increment_generation();
     if (advances) TRY(erase_rival_marker(transaction, parameters, {}));
     return write_counter(transaction, parameters, new_counter);
   };

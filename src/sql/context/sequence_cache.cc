@@ -151,6 +151,8 @@ Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequenc
   context_.used_trees.record_counter_read(parameters.counter_key);
   State& state = use_state(sequence.id);
   CounterLog& log = get_log(sequence, parameters);
+  if (caller != SequenceCaller::kExplicit)
+    TRY(confirm_pending_assignment(log, sequence, parameters, newest.schema_version));
   TRY(confirm_logged_values(log, parameters, newest.schema_version));
   if (parameters.is_cyclic && context_.row_waiter != nullptr) {
     context_.row_waiter->declare_cyclic_keys();
@@ -265,6 +267,24 @@ void SequenceCache::record_unconfirmed_value(const SequenceSchema& sequence, Sta
   }
 }
 
+// A value before the transaction's own setval cannot be replaced. So its repetition as a default
+// fails if another session's setval has followed, whose transaction can have stored the same value.
+Result<void> SequenceCache::confirm_pending_assignment(CounterLog& log,
+                                                       const SequenceSchema& sequence,
+                                                       const SequenceParameters& parameters,
+                                                       std::uint64_t schema_version) {
+  CounterLog::Origin* const origin = log.find_pending_assignment_origin();
+  if (origin == nullptr || origin->schema_version >= schema_version) return {};
+  if (TRY(read_counter(*TRY(context_.independent_runner->begin({})), parameters)).generation >
+      origin->generation) {
+    return make_error(ErrorCode::kSerializationFailure,
+                      R"(could not serialize access due to a concurrent setval of sequence "{}")",
+                      sequence.name);
+  }
+  origin->schema_version = schema_version;
+  return {};
+}
+
 // Discards the values of earlier executions if another session's setval has followed them. The
 // transaction to which this one has lost can have stored the same values as explicit keys.
 Result<void> SequenceCache::confirm_logged_values(CounterLog& log,
@@ -330,7 +350,7 @@ Result<void> SequenceCache::set_position(const SequenceSchema& sequence,
     state.taken.reset();
     state.transaction_value.reset();
     context_.transaction_state.sequence_log.get_counter_log(sequence.id, counter_key)
-        .record_assignment(position);
+        .record_assignment(position, state.written_counter.value_or(SequenceCounter()).generation);
   }
   if (position.is_called) state.current_value = position.last_value;
   return {};
@@ -366,7 +386,8 @@ Result<std::string> SequenceCache::store_position(const SequenceSchema& sequence
     // The new schema version makes every session confirm its ranges.
     static_assert(std::ranges::count(kDefinitionNeutralTrees, kSequenceTree) == 1);
     transaction.mark_schema_change(kSequenceTree);
-    new_counter = {position.last_value, position.is_called, ++counter.generation};
+    new_counter = {position.last_value, position.is_called, counter.generation + 1};
+    counter.increment_generation();
     // A rollback restores the committed direction, which can be the opposite one.
     auto committed = find_sequence_parameters(*newest.catalog, sequence.id);
     if (replaced_counters_.has_altered_counter(sequence)) committed.reset();

@@ -168,6 +168,9 @@ class SequenceCache {
   Result<const VersionedCatalog*> update_newest_catalog(Transaction& transaction);
   Result<SequenceParameters> resolve_parameters(const SequenceSchema& sequence,
                                                 const VersionedCatalog& newest);
+  Result<void> confirm_pending_assignment(CounterLog& log, const SequenceSchema& sequence,
+                                          const SequenceParameters& parameters,
+                                          std::uint64_t schema_version);
   Result<void> confirm_logged_values(CounterLog& log, const SequenceParameters& parameters,
                                      std::uint64_t schema_version);
   Result<void> preserve_order(CounterLog& log, const SequenceParameters& parameters,

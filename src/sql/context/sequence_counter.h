@@ -57,6 +57,12 @@ struct SequenceCounter {
   bool operator==(const SequenceCounter&) const = default;
 
   void mark_position_unknown() { generation |= kUnknownPositionMask; }
+  // For a setval that leaves last_value as it is: an unknown position stays unknown.
+  void increment_generation() {
+    const bool was_unknown = is_position_unknown();
+    ++generation;
+    if (was_unknown) mark_position_unknown();
+  }
   [[nodiscard]] bool is_position_unknown() const {
     return (generation & kUnknownPositionMask) == kUnknownPositionMask;
   }

@@ -50,7 +50,8 @@ Result<bool> CounterLog::repeat_assignment(SequencePosition position) {
   return true;
 }
 
-void CounterLog::record_assignment(SequencePosition position) {
+void CounterLog::record_assignment(SequencePosition position, std::uint64_t generation) {
+  assignment_origin_ = {.generation = generation};
   // The further values of an earlier execution do not follow position.
   discard_pending_values();
   assignments_.push_back({position, next_value_index_});

@@ -45,7 +45,12 @@ class CounterLog {
   // Returns false if this call of setval is new. Fails with kSerializationFailure if it has taken
   // effect with another position.
   Result<bool> repeat_assignment(SequencePosition position);
-  void record_assignment(SequencePosition position);
+  // generation is the one that the call has written.
+  void record_assignment(SequencePosition position, std::uint64_t generation);
+  // Returns the origin of the last setval. Returns nullptr unless it has yet to be repeated.
+  [[nodiscard]] Origin* find_pending_assignment_origin() {
+    return has_pending_assignment() ? &assignment_origin_ : nullptr;
+  }
 
   [[nodiscard]] bool has_pending_assignment() const {
     return next_assignment_index_ < assignments_.size();
@@ -91,6 +96,7 @@ class CounterLog {
   // That of the first value after the last assignment.
   Origin origin_;
   std::vector<Assignment> assignments_;
+  Origin assignment_origin_;
   std::size_t next_value_index_ = 0;
   std::size_t next_assignment_index_ = 0;
   std::optional<std::size_t> statement_start_index_;

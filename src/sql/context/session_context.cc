@@ -254,7 +254,7 @@ void SessionContext::add_warning(ErrorCode code, std::string message) {
   add_notice(NoticeSeverity::kWarning, {.code = code, .message = std::move(message)});
 }
 
-Result<void> SessionContext::record_catalog_read() {
+Result<void> SessionContext::check_catalog_age() const {
   // A routine's query may have returned rows of the transaction that has changed the schema.
   const ExecutionState& execution = transaction_state.execution;
   const auto is_outdated = [&](const Catalog& candidate) {
@@ -265,6 +265,11 @@ Result<void> SessionContext::record_catalog_read() {
       is_outdated(*execution.snapshot_catalog) && is_outdated(*catalog)) {
     return make_conflict_error("a concurrent schema change");
   }
+  return {};
+}
+
+Result<void> SessionContext::record_catalog_read() {
+  TRY(check_catalog_age());
   if (transaction != nullptr && !is_one_shot() &&
       transaction_state.execution.has_writing_statement &&
       settings.get_isolation() == IsolationLevel::kReadCommitted) {

@@ -17,7 +17,8 @@ constexpr int kMaxDepth = 4;
 Result<void> DomainChecker::check_value(StatementContext& context, TypeId type,
                                         const Value& value) {
   // A stored composite value has an unchecked NULL in each field that a routine has not assigned.
-  if (value.is_null() && context.is_restoring()) return {};
+  // The result of a user's routine can depend on the check.
+  if (value.is_null() && context.is_restoring() && context.statement->caller == nullptr) return {};
   if (is_array_type(type)) {
     for (const Value& element : value.is_null() ? std::span<const Value>() : value.get_array()) {
       yield_if_slice_expired();
@@ -31,6 +32,7 @@ Result<void> DomainChecker::check_value(StatementContext& context, TypeId type,
                       get_oid(type));
   }
   if (domain->is_not_null && value.is_null()) {
+    TRY(context.check_catalog_age());
     return make_error(ErrorCode::kNotNullViolation, "domain {} does not allow null values",
                       domain->name);
   }
@@ -45,6 +47,7 @@ Result<void> DomainChecker::check_value(StatementContext& context, TypeId type,
   for (std::size_t index = 0; index < checks->size(); ++index) {
     const Value result = TRY((*checks)[index].evaluate(context, {&value, 1}));
     if (result.is_null() || result.get_bool()) continue;
+    TRY(context.check_catalog_age());
     const std::string& name = domain->checks[index].name;
     return Failure(
         Error({.code = ErrorCode::kCheckViolation,

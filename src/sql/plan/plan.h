@@ -13,6 +13,7 @@ namespace quorate {
 struct ResultColumn {
   std::string name;
   Type type;
+  bool has_c_collation = false;
 };
 
 enum class QueryCommand : std::uint8_t { kSelect, kInsert, kUpdate, kDelete, kMerge };

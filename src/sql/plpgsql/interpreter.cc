@@ -103,7 +103,7 @@ class Interpreter {
   }
 
   // Resolves name%TYPE.
-  Result<Type> resolve_copied_type(std::string_view name) {
+  Result<ResultColumn> resolve_copied_type(std::string_view name) {
     const ast::Expression expression = TRY(parse_expression(name));
     const auto* reference = std::get_if<ast::ColumnReference>(&expression.node);
     for (const auto& [label, index] : std::views::reverse(visible_variables_)) {
@@ -112,14 +112,16 @@ class Interpreter {
         const Variable::Kind kind = variables_.get_variable(index).kind;
         if (!reference->table.empty() && kind != Variable::Kind::kScalar) continue;
         // The type of a record's value can differ in the next call.
-        if (kind == Variable::Kind::kRecord) return Type{TypeId::kRecord};
-        return TRY(variables_.get_value(index)).type;
+        if (kind == Variable::Kind::kRecord) return ResultColumn{.type = {TypeId::kRecord}};
+        return ResultColumn{
+            .type = TRY(variables_.get_value(index)).type,
+            .has_c_collation = kind == Variable::Kind::kScalar && sql_.has_c_collation(index, 0)};
       }
     }
     if (reference != nullptr && !reference->table.empty()) {
       const Columns columns = TRY(get_table_columns(name.substr(0, name.rfind('.'))));
       const auto column = std::ranges::find(*columns, reference->column, &ResultColumn::name);
-      if (column != columns->end()) return column->type;
+      if (column != columns->end()) return *column;
     }
     return make_error(ErrorCode::kSyntaxError, "{}%TYPE names no variable or column", name);
   }
@@ -132,14 +134,15 @@ class Interpreter {
     return resolve_type_name(context_, cast->type);
   }
 
-  Result<Type> resolve_declared_type(const std::string& text) {
+  Result<ResultColumn> resolve_declared_type(const std::string& text) {
     const std::size_t separator = text.rfind('%');
     const std::string name = text.substr(0, separator);
     const std::string suffix =
         separator == std::string::npos ? "" : normalize_word(text.substr(separator + 1));
     if (suffix == "type") return resolve_copied_type(name);
     Result<Type> type = resolve_type(name);
-    if (suffix != "rowtype" || (type && is_composite_type(type->id))) return type;
+    if (suffix != "rowtype" || (type && is_composite_type(type->id)))
+      return ResultColumn{.type = TRY(std::move(type))};
     TRY(get_table_columns(name));
     return make_error(ErrorCode::kFeatureNotSupported, "%ROWTYPE of {} is not supported", name);
   }
@@ -160,7 +163,7 @@ class Interpreter {
                   .insert_or_assign(index, TRY(resolve_declared_type(declaration.type_name)))
                   .first;
     }
-    TRY(variables_.declare_variable(index, entry->second));
+    TRY(variables_.declare_variable(index, entry->second.type, entry->second.has_c_collation));
     visible_variables_.push_back({label, index});
     if (!declaration.default_value) {
       // A domain can forbid NULL.

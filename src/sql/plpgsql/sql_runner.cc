@@ -43,7 +43,8 @@ bool have_same_fields(const Columns& left, const Columns& right) {
   if (left == right || !left || !right) return left == right;
   return std::ranges::equal(*left, *right,
                             [](const ResultColumn& first, const ResultColumn& second) {
-                              return first.name == second.name && first.type == second.type;
+                              return first.name == second.name && first.type == second.type &&
+                                     first.has_c_collation == second.has_c_collation;
                             });
 }
 
@@ -183,8 +184,9 @@ Result<void> SqlRunner::load_parameters(const BoundSql& bound) {
     if (part == kWholeValue) {
       frame_.parameters.push_back(TRY(variables_.get_value(index)).value);
     } else {
-      frame_.parameters.push_back(part == kField ? variable.values[field_index]
-                                                 : Value::from_bool(variable.is_null_row));
+      frame_.parameters.push_back(part == kField
+                                      ? TRY(variables_.get_current_values(index))[field_index]
+                                      : Value::from_bool(variable.is_null_row));
     }
   }
   return {};
@@ -308,6 +310,14 @@ Result<NestedResult> SqlRunner::execute_dynamic_query(const Query& query, RowCon
   return result;
 }
 
+bool SqlRunner::has_c_collation(VariableIndex index, std::size_t field_index) const {
+  const Variable& variable = variables_.get_variable(index);
+  return variable.kind != Variable::Kind::kScalar ||
+                 program_.variables[index].type_name.find('%') != std::string::npos
+             ? (*variable.columns)[field_index].has_c_collation
+             : compiled_.has_c_collation;
+}
+
 Result<BoundSql> SqlRunner::bind_sql(const Sql& sql) const {
   using enum NamedParameter::Kind;
   BoundSql bound{.names = {.conflict_policy = program_.conflict_policy,
@@ -337,6 +347,7 @@ Result<BoundSql> SqlRunner::bind_sql(const Sql& sql) const {
       bound.parameters.push_back({index, field_index});
       types.push_back(field.type);
       entry.field_names.push_back(field.name);
+      entry.c_collation_flags.push_back(has_c_collation(index, field_index));
     }
     if (variable.row_type != TypeId::kRecord) {
       bound.parameters.push_back({index, 0, BoundSql::Source::Part::kNullFlag});

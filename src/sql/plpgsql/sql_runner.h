@@ -52,6 +52,9 @@ class SqlRunner {
   // Returns the text format, or nullopt for NULL.
   Result<std::optional<std::string>> evaluate_text(const Sql& expression);
 
+  // A field and a %TYPE variable have the collation of their source, and others that of the call.
+  [[nodiscard]] bool has_c_collation(VariableIndex index, std::size_t field_index) const;
+
  private:
   Result<std::shared_ptr<BoundSql>> get_bound_sql(const Sql& sql);
   Result<void> load_parameters(const BoundSql& bound);

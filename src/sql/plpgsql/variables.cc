@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/row_conversion.h"
 #include "types/record.h"
 #include "types/size_limits.h"
 #include "types/wire_format.h"
@@ -92,13 +93,16 @@ Result<Columns> Variables::get_record_columns(const Value& record) {
   return columns;
 }
 
-Result<void> Variables::declare_variable(VariableIndex index, Type type) {
+Result<void> Variables::declare_variable(VariableIndex index, Type type, bool has_c_collation) {
   using enum Variable::Kind;
   const bool is_row = is_composite_type(type.id) && !type.is_domain();
   if (type.id == TypeId::kRecord) {
     TRY(reset_variable(index, kRecord, nullptr));
   } else {
-    Columns columns = TRY(get_columns(type));
+    Columns columns = has_c_collation && !is_row
+                          ? std::make_shared<const std::vector<ResultColumn>>(
+                                1, ResultColumn{.type = type, .has_c_collation = true})
+                          : TRY(get_columns(type));
     TRY(reset_variable(index, is_row ? kRow : kScalar, std::move(columns)));
   }
   set_row_type(index, is_row ? type.id : TypeId::kRecord);
@@ -137,6 +141,7 @@ void Variables::update_fields(Variable& variable) {
     if (has_value) fields.erase(field);
   }
   variable.columns = std::move(columns);
+  variable.converted_catalog.reset();
   // The id of an undone column is used again.
   const auto* table = std::get_if<TableSchema>(object);
   for (auto field = fields.begin(); table != nullptr && field != fields.end();) {
@@ -144,6 +149,54 @@ void Variables::update_fields(Variable& variable) {
     if (is_undone) memory_->release_value(field->second.value);
     field = is_undone ? fields.erase(field) : std::next(field);
   }
+}
+
+Result<std::span<const Value>> Variables::get_current_values(VariableIndex index) {
+  get_variable(index);
+  Variable& variable = variables_[index];
+  if (!variable.nested_catalog || variable.nested_catalog == context_.get_catalog()) [[likely]]
+    return std::span<const Value>(variable.values);
+  if (variable.converted_catalog != context_.get_catalog()) {
+    std::vector<Value> values;
+    for (const Value& value : variable.values) {
+      values.push_back(
+          TRY(convert_outdated_rows((*variable.columns)[values.size()].type.id, value,
+                                    *variable.nested_catalog, *context_.get_catalog())));
+    }
+    variable.converted_values = std::move(values);
+    variable.converted_catalog = context_.get_catalog();
+  }
+  return std::span<const Value>(variable.converted_values);
+}
+
+// Makes the other fields of the variable follow the current catalog, as the new value does.
+Result<void> Variables::prepare_field_assignment(VariableIndex index, std::size_t field_index) {
+  Variable& variable = variables_[index];
+  const std::shared_ptr<const Catalog>& catalog = context_.get_catalog();
+  if (variable.nested_catalog && variable.nested_catalog != catalog) {
+    std::vector<Value> values(variable.values.size());
+    for (std::size_t other = 0; other < values.size(); ++other) {
+      values[other] = other == field_index
+                          ? variable.values[other]
+                          : TRY(convert_outdated_rows((*variable.columns)[other].type.id,
+                                                      variable.values[other],
+                                                      *variable.nested_catalog, *catalog));
+    }
+    for (std::size_t other = 0; other < values.size(); ++other) {
+      TRY(replace_value(variable.values[other], std::move(values[other])));
+    }
+  }
+  variable.nested_catalog = catalog;
+  variable.converted_catalog.reset();
+  variable.converted_values.clear();
+  return {};
+}
+
+Result<void> Variables::replace_value(Value& target, Value value) {
+  TRY(memory_->add_value(value));
+  memory_->release_value(target);
+  target = std::move(value);
+  return {};
 }
 
 void Variables::release_values(Variable& variable) {
@@ -154,6 +207,9 @@ void Variables::release_values(Variable& variable) {
     memory_->release_value(field.value);
   }
   variable.dropped_fields.clear();
+  variable.nested_catalog.reset();
+  variable.converted_catalog.reset();
+  variable.converted_values.clear();
 }
 
 Result<void> Variables::check_nullable(VariableIndex index) const {
@@ -171,10 +227,11 @@ Result<void> Variables::define_variable(VariableIndex index, const TypedValue& v
 
 Result<TypedValue> Variables::get_value(VariableIndex index) {
   const Variable& variable = get_variable(index);
+  const std::span<const Value> values = TRY(get_current_values(index));
   if (variable.kind == Variable::Kind::kScalar)
-    return TypedValue{variable.values.front(), variable.columns->front().type};
+    return TypedValue{values.front(), variable.columns->front().type};
   if (!variable.columns || variable.is_null_row) return TypedValue{.type = {variable.row_type}};
-  return TypedValue{TRY(make_row_value(variable.row_type, *variable.columns, variable.values)),
+  return TypedValue{TRY(make_row_value(variable.row_type, *variable.columns, values)),
                     {variable.row_type},
                     variable.row_type == TypeId::kRecord ? variable.columns : nullptr};
 }
@@ -275,9 +332,9 @@ Result<void> Variables::assign_value(const Target& target, const TypedValue& sou
   }
   const std::size_t field_index = field - variable.columns->begin();
   if (subfield_name.empty()) return store_value(index, field_index, source);
-  return store_value(
-      index, field_index,
-      TRY(replace_field({variable.values[field_index], field->type}, subfield_name, "", source)));
+  return store_value(index, field_index,
+                     TRY(replace_field({TRY(get_current_values(index))[field_index], field->type},
+                                       subfield_name, "", source)));
 }
 
 Result<void> Variables::assign_element(const Target& target, const TypedValue& subscript,
@@ -350,10 +407,9 @@ Result<void> Variables::store_value(VariableIndex index, std::size_t field_index
   Variable& variable = variables_[index];
   Value value = TRY(convert_value(source, (*variable.columns)[field_index].type));
   if (value.is_null() && variable.kind == Variable::Kind::kScalar) TRY(check_nullable(index));
-  Value& old_value = variable.values[field_index];
-  TRY(memory_->add_value(value));
-  memory_->release_value(old_value);
-  old_value = std::move(value);
+  if (variable.nested_catalog || may_contain_rows((*variable.columns)[field_index].type.id))
+    TRY(prepare_field_assignment(index, field_index));
+  TRY(replace_value(variable.values[field_index], std::move(value)));
   variable.is_null_row = false;
   return {};
 }

@@ -44,6 +44,12 @@ struct Variable {
   std::shared_ptr<const Catalog> catalog;
   // By ColumnSchema::id, the values of dropped columns, which an exception handler can restore.
   std::vector<std::pair<std::uint16_t, TypedValue>> dropped_fields;
+  // If there can be rows inside values, the catalog that defines their columns.
+  std::shared_ptr<const Catalog> nested_catalog;
+  // values with the columns of converted_catalog. The originals remain, because an exception
+  // handler can restore a dropped column.
+  std::vector<Value> converted_values;
+  std::shared_ptr<const Catalog> converted_catalog;
   // A kRow is NULL as a whole.
   bool is_null_row = false;
 
@@ -63,7 +69,7 @@ struct TypeCache {
 
   std::shared_ptr<const Catalog> catalog;
   SearchPath search_path;
-  absl::flat_hash_map<VariableIndex, Type> declared_types;
+  absl::flat_hash_map<VariableIndex, ResultColumn> declared_types;
   // The fields of a composite type, or else the one column of a scalar.
   std::vector<std::pair<Type, Columns>> columns_by_type;
   // Another fiber can add one while one is evaluated.
@@ -98,8 +104,11 @@ class Variables {
     return variable;
   }
 
+  // Returns Variable::values, in which nested rows have the columns that their types have now.
+  Result<std::span<const Value>> get_current_values(VariableIndex index);
+
   // Makes the variable NULL.
-  Result<void> declare_variable(VariableIndex index, Type type);
+  Result<void> declare_variable(VariableIndex index, Type type, bool has_c_collation = false);
   // Declares the variable with the type of value, and assigns that.
   Result<void> define_variable(VariableIndex index, const TypedValue& value);
   // Returns the whole variable.
@@ -124,6 +133,8 @@ class Variables {
 
  private:
   void update_fields(Variable& variable);
+  Result<void> prepare_field_assignment(VariableIndex index, std::size_t field_index);
+  Result<void> replace_value(Value& target, Value value);
   void release_values(Variable& variable);
   void set_row_type(VariableIndex index, TypeId type);
   [[nodiscard]] Result<void> check_nullable(VariableIndex index) const;

@@ -347,7 +347,10 @@ class ExtendedQuery final : public Batch {
       if (!bytes) continue;
       if (types[index].id == TypeId::kRegclass || types[index].id == TypeId::kRegtype ||
           is_user_type(types[index].id)) {
-        TRY(session_.transactions.refresh_catalog());
+        // All rows among the parameters have the columns of one catalog.
+        if (!portal.parameter_catalog) TRY(session_.transactions.refresh_catalog());
+        if (is_record_type(get_scalar_type(types[index].id)))
+          portal.parameter_catalog = context_.get_catalog();
       }
       Result<Value> value = get_format(request.parameter_formats, index) == ValueFormat::kText
                                 ? parse_text(types[index], *bytes, context_.evaluation)

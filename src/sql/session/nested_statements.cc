@@ -13,6 +13,7 @@
 #include "sql/plpgsql/routine_calls.h"
 #include "txn/conflict_error.h"
 #include "txn/waiting/row_waiter.h"
+#include "types/representation.h"
 
 namespace quorate {
 namespace {
@@ -79,6 +80,31 @@ bool has_moved_fields(const Catalog& old_catalog, const Catalog& catalog) {
   });
 }
 
+// Returns whether the catalogs can interpret a value of value_type differently. Skips and extends
+// visited_types.
+bool may_type_differ(Type value_type, const Catalog& old_catalog, const Catalog& catalog,
+                     std::vector<TypeId>& visited_types) {
+  const TypeId type = get_scalar_type(value_type.get_declared_id());
+  if (type == TypeId::kRecord) return true;
+  if (!is_user_type(type) || std::ranges::count(visited_types, type) > 0) return false;
+  visited_types.push_back(type);
+  const CatalogObject* const old_object = old_catalog.find_type_object(type);
+  const CatalogObject* const object = catalog.find_type_object(type);
+  if (old_object == nullptr || object == nullptr) return true;
+  if (const auto* schema = std::get_if<TypeSchema>(object);
+      schema != nullptr && !is_composite_type(type)) {
+    return object != old_object ||
+           may_type_differ(schema->base_type, old_catalog, catalog, visited_types);
+  }
+  return !std::ranges::equal(
+      get_object_columns(*old_object), get_object_columns(*object),
+      [&](const ColumnSchema& old_column, const ColumnSchema& column) {
+        return old_column.id == column.id && old_column.name == column.name &&
+               old_column.type == column.type &&
+               !may_type_differ(column.type, old_catalog, catalog, visited_types);
+      });
+}
+
 // Returns the types of the parameters, and of the row variables that are passed as their fields.
 std::vector<Type> list_input_types(const NestedStatement& statement, const Portal& portal) {
   const std::span<const Type> parameter_types = portal.statement->get_parameter_types();
@@ -137,16 +163,17 @@ class SnapshotScope {
                                                    std::span<const Type> parameter_types) const {
     const Catalog& old_catalog = old_catalog_->get_shared_part();
     const Catalog& catalog = context_.catalog->get_shared_part();
-    const auto may_have_changed = [&](const Type& value_type) {
-      const TypeId type = get_scalar_type(value_type.get_declared_id());
-      if (type == TypeId::kRecord) return true;
-      // A user type can contain any other.
-      return is_user_type(type) &&
-             (old_catalog.find_type_object(type) != catalog.find_type_object(type) ||
-              old_catalog.list_objects<TypeSchema>() != catalog.list_objects<TypeSchema>());
+    std::vector<TypeId> visited_types;
+    const auto may_have_changed = [&](const Type& type) {
+      return may_type_differ(type, old_catalog, catalog, visited_types);
+    };
+    // An OID can name an object that the older catalog lacks, or has under another name.
+    const auto has_oid_type = [](const ResultColumn& column) {
+      return is_oid_type(get_scalar_type(column.type.id));
     };
     if (old_catalog.get_change_count() == catalog.get_change_count() ||
         (std::ranges::none_of(plan.columns, may_have_changed, &ResultColumn::type) &&
+         std::ranges::none_of(plan.columns, has_oid_type) &&
          std::ranges::none_of(parameter_types, may_have_changed))) {
       return {};
     }
@@ -270,6 +297,8 @@ Result<NestedResult> NestedStatementExecutor::execute_statement(const NestedStat
   // It outlives the cursors of the portal.
   std::optional<SnapshotScope> snapshot_scope;
   Portal portal{.row_limit = statement.row_limit.value_or(kNoRowLimit)};
+  // Under READ COMMITTED, the statement can load a newer one.
+  if (!statement.parameters.empty()) portal.parameter_catalog = context_.get_catalog();
   std::shared_ptr<CachedPlan> plan = TRY(prepare_portal(statement, portal));
   if (plan && reads_rows(*plan->plan))
     polling_detector_.record_read(statement, context_.shared.loop.get_time());
@@ -482,6 +511,7 @@ Result<void> NestedStatementExecutor::start_inline_query(const std::shared_ptr<C
     TRY(transactions_.record_plan(*plan->plan));
   }
   if (plan->plan->returns_rows) portal.columns = {plan->plan, &plan->plan->columns};
+  TRY(portal.convert_parameters(*plan));
   return portal.rows.open(context_, plan, portal.parameters, /*digest=*/nullptr);
 }
 

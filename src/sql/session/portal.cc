@@ -2,9 +2,22 @@
 
 #include <algorithm>
 
+#include "sql/catalog/row_conversion.h"
 #include "sql/plan_cache/plan_properties.h"
 
 namespace quorate {
+
+Result<void> Portal::convert_parameters(const CachedPlan& cached_plan) {
+  const std::shared_ptr<const Catalog> old_catalog = std::exchange(parameter_catalog, nullptr);
+  if (!old_catalog || old_catalog == cached_plan.catalog) return {};
+  // The conversion can yield to another session that shares the plan.
+  const std::shared_ptr<const Catalog> catalog = cached_plan.catalog;
+  for (std::size_t index = 0; index < parameters.size(); ++index) {
+    parameters[index] = TRY(convert_outdated_rows(statement->get_parameter_types()[index].id,
+                                                  parameters[index], *old_catalog, *catalog));
+  }
+  return {};
+}
 
 Result<std::shared_ptr<Portal>> PortalSet::create_portal(
     std::string_view name, std::shared_ptr<PreparedStatement> statement) {
@@ -12,6 +25,7 @@ Result<std::shared_ptr<Portal>> PortalSet::create_portal(
     unnamed_.rows.close();
     unnamed_.statement = std::move(statement);
     unnamed_.parameters.clear();
+    unnamed_.parameter_catalog.reset();
     unnamed_.result_formats.clear();
     unnamed_.commits_at_sync = false;
     unnamed_.starts_before_fetch = false;

@@ -45,6 +45,9 @@ struct PortalSnapshot {
 struct Portal {
   std::shared_ptr<PreparedStatement> statement;
   ParameterValues parameters;
+  // Until the portal starts, the catalog that defines the rows in parameters. Can be null without
+  // rows.
+  std::shared_ptr<const Catalog> parameter_catalog;
   absl::InlinedVector<ValueFormat, 16> result_formats;
   // Bound by the extended protocol, whose implicit transaction lasts until the next Sync.
   bool commits_at_sync = false;
@@ -78,6 +81,9 @@ struct Portal {
   bool is_in_first_fetch = false;
   // See Transaction::confirm_statement.
   bool confirms_empty_result = false;
+
+  // Gives the rows in parameters the columns with which cached_plan was bound.
+  Result<void> convert_parameters(const CachedPlan& cached_plan);
 };
 
 // The portals of a session. Shared ownership lets a portal close itself, as that of COMMIT does.

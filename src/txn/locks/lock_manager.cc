@@ -51,6 +51,16 @@ Result<void> erase_requests(TransactionRunner& runner, std::span<const LockReque
   return {};
 }
 
+// Without a quorum of this writer's log, an attempt would win the votes on the leaf and stay
+// undecided, so that no other writer could release a lock there.
+Result<void> release_requests(TransactionManager& manager, std::span<const LockRequest> requests) {
+  if (!requests.empty() &&
+      !manager.has_write_quorums(manager.get_writer_epoch().slot, kFirstLockTree))
+    return make_no_quorum_error();
+  // The session's own runners may be interrupted.
+  return erase_requests(*manager.create_runner(), requests);
+}
+
 }  // namespace
 
 LockManager::LockManager(EventLoop& loop, TransactionManager& manager)
@@ -194,8 +204,7 @@ Result<bool> LockManager::is_locked(Transaction& transaction, const LockRequest&
 }
 
 void LockManager::release_locks(std::vector<LockRequest> requests) {
-  // The session's own runners may be interrupted.
-  if (!erase_requests(*manager_.create_runner(), requests)) {
+  if (!release_requests(manager_, requests)) {
     release_in_background(std::move(requests));
   }
 }
@@ -203,7 +212,7 @@ void LockManager::release_locks(std::vector<LockRequest> requests) {
 void LockManager::release_in_background(std::vector<LockRequest> requests,
                                         std::function<void()> on_release) {
   retry_in_background([this, requests = std::move(requests), on_release = std::move(on_release)] {
-    Result<void> result = erase_requests(*manager_.create_runner(), requests);
+    Result<void> result = release_requests(manager_, requests);
     if (result && on_release) on_release();
     return result;
   });

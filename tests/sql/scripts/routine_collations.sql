@@ -19,3 +19,21 @@ SELECT fold_case(title), fold_case(title COLLATE "C") FROM depots GROUP BY title
 -- A call follows a change of the column.
 ALTER TABLE depots ALTER code TYPE text;
 SELECT fold_case(code) FROM depots;
+
+-- A record field and a %TYPE variable have the collation of their source.
+CREATE TABLE hubs (code text COLLATE "C", title text);
+INSERT INTO hubs VALUES ('É', 'É');
+CREATE FUNCTION fold_copies(value text) RETURNS text LANGUAGE plpgsql AS $$
+  DECLARE hub record; code_copy hubs.code%TYPE := 'É'; title_copy hubs.title%TYPE := 'É'; --
+    second_copy code_copy%TYPE := 'É'; value_copy value%TYPE := 'É'; --
+  BEGIN
+    SELECT *, code || title AS label INTO hub FROM hubs; --
+    RETURN concat_ws(',', lower(hub.code), lower(hub.title), lower(hub.label), lower(code_copy),
+                     lower(title_copy), lower(second_copy), lower(value_copy)); --
+  END$$;
+SELECT fold_copies(code), fold_copies(title) FROM hubs;
+CREATE FUNCTION list_values(value text) RETURNS SETOF text LANGUAGE sql AS 'SELECT value';
+SELECT lower(a), lower(b) FROM hubs, list_values(code) AS a, list_values(title) AS b;
+CREATE FUNCTION fold_for(value text, author name DEFAULT current_user) RETURNS text LANGUAGE sql
+  AS 'SELECT lower(value)';
+SELECT fold_for(title), fold_for(title, title), fold_for(title, 'a'), fold_for(code) FROM hubs;

@@ -2,8 +2,6 @@
 
 Its query finds the table at a new snapshot, but the assignment to a text variable uses the catalog
 of the statement's start. --control creates the table before the block.
-
-Depends on timing.
 """
 import argparse
 

@@ -1,0 +1,25 @@
+# A routine got the collation `C` wrongly
+
+## Found by
+
+An independent model tester, with `routine_gets_c_collation_wrongly.py`.
+
+## Symptom
+
+`lower` ignored non-ASCII letters after a default of the type `name`, a `text` argument for a `name` parameter, or in a `%TYPE` variable.
+
+## Cause
+
+[An earlier fix](routine-lost-collation.md) derived the collation from the converted arguments and the defaults, and gave it to every scalar variable.
+
+## Fix
+
+Only the written arguments count, before their conversion. A result column has a collation, which a `%TYPE` variable and the field of a `record` take. So does a set-returning routine's one column.
+
+## Cost
+
+None. A field that is selected from a value, as in `(r).code`, and the columns of a routine with several outputs still have the default collation.
+
+## Test
+
+The script and `record_variable_ignores_column_collation.py`, in `tests/regressions`, and `tests/sql/scripts/routine_collations.sql`. The remainder is the expected failure `selected_field_ignores_column_collation.py`.

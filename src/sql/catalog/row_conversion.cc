@@ -1,0 +1,62 @@
+#include "sql/catalog/row_conversion.h"
+
+#include <algorithm>
+
+#include "runtime/time_slice.h"
+#include "types/record.h"
+
+namespace quorate {
+namespace {
+
+bool is_varying_string(TypeId type) {
+  return type == TypeId::kText || type == TypeId::kVarchar;
+}
+
+Result<Value> convert_record(RecordView record, const Catalog& old_catalog,
+                             const Catalog& catalog) {
+  std::vector<TypeId> types;
+  std::vector<Value> fields;
+  for (const Value& field : record.get_fields()) {
+    types.push_back(record.get_field_type(types.size()));
+    fields.push_back(TRY(convert_outdated_rows(types.back(), field, old_catalog, catalog)));
+  }
+  const CatalogObject* const old_object = old_catalog.find_type_object(record.get_type());
+  const CatalogObject* const object = catalog.find_type_object(record.get_type());
+  // The columns of a record that is older than old_catalog are unknown.
+  if (object == old_object || object == nullptr || old_object == nullptr ||
+      !std::ranges::equal(get_object_columns(*old_object), types, {},
+                          [](const ColumnSchema& column) { return column.type.id; })) {
+    return make_record(record.get_type(), types, fields, record.get_names());
+  }
+  const std::span<const ColumnSchema> old_columns = get_object_columns(*old_object);
+  std::vector<TypeId> new_types;
+  std::vector<Value> new_fields;
+  for (const ColumnSchema& column : get_object_columns(*object)) {
+    const std::size_t index =
+        std::ranges::find(old_columns, column.id, &ColumnSchema::id) - old_columns.begin();
+    new_types.push_back(column.type.id);
+    new_fields.push_back(index < fields.size() ? fields[index] : Value());
+    if (!new_fields.back().is_null() && types[index] != column.type.id &&
+        !(is_varying_string(types[index]) && is_varying_string(column.type.id))) {
+      return make_changed_record_error();
+    }
+  }
+  return make_record(record.get_type(), new_types, new_fields);
+}
+
+}  // namespace
+
+Result<Value> convert_outdated_rows(TypeId type, const Value& value, const Catalog& old_catalog,
+                                    const Catalog& catalog) {
+  if (value.is_null() || !may_contain_rows(type) || &old_catalog == &catalog) return value;
+  if (is_record_type(type)) return convert_record(RecordView(value), old_catalog, catalog);
+  std::vector<Value> elements;
+  for (const Value& element : value.get_array()) {
+    yield_if_slice_expired();
+    elements.push_back(
+        TRY(convert_outdated_rows(get_scalar_type(type), element, old_catalog, catalog)));
+  }
+  return Value::from_array(std::move(elements));
+}
+
+}  // namespace quorate

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "sql/catalog/catalog.h"
+#include "types/user_type.h"
+#include "types/value.h"
+
+namespace quorate {
+
+[[nodiscard]] inline bool may_contain_rows(TypeId type) {
+  return is_record_type(get_scalar_type(type));
+}
+
+// Returns value, in which each row of a composite type of old_catalog has the columns that its type
+// has in catalog. A field stays with its column, and that of a new column is NULL. Fails with
+// kDatatypeMismatch if the type of a field that is not NULL has changed.
+Result<Value> convert_outdated_rows(TypeId type, const Value& value, const Catalog& old_catalog,
+                                    const Catalog& catalog);
+
+}  // namespace quorate

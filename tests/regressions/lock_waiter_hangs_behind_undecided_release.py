@@ -1,0 +1,43 @@
+"""P5, DUR8: a lock waiter on a healthy writer hangs if a third writer's log has no quorum.
+
+With nine storage nodes, four full disks stall only the log of writer-3. Its waiter gets 57P03, and
+the erasure of that request wins the votes on the lock's page but stays undecided. The holder's
+release then loses to it, and the waiter on writer-2 gets neither the lock nor an error.
+
+--control omits the waiter on writer-3.
+"""
+import argparse
+import concurrent.futures
+import time
+
+from harness import BugFound, TriggerMissed, run_reproduction, start_cluster
+
+NODES = "storage-4,storage-5,storage-7,storage-9"
+LOCK = "SELECT pg_advisory_xact_lock(1)"
+TIMEOUT_SECONDS = 30
+
+
+def reproduce_bug(options: argparse.Namespace) -> None:
+    with start_cluster(options, "--writers", 3, "--storage-nodes", 9, "--segments", 4) as cluster:
+        holder, other = cluster.open_connection(0), cluster.open_connection(0)
+        holder.execute("CREATE TABLE parcels (id int)")
+        holder.execute(f"BEGIN; {LOCK}")
+        pool = concurrent.futures.ThreadPoolExecutor()
+        waiter = pool.submit(cluster.open_connection(1).execute, LOCK)
+        time.sleep(0.5)
+        if not options.control:
+            pool.submit(cluster.open_connection(2).execute, LOCK)
+        time.sleep(4)
+        cluster.run_cli("cluster", "fault", "fill-disk", NODES)
+        # The nodes report a full disk only after a write.
+        other.execute("INSERT INTO parcels VALUES (1)")
+        cluster.open_connection(1).execute("INSERT INTO parcels VALUES (2)")
+        time.sleep(12)
+        if waiter.done():
+            raise TriggerMissed(f"the waiter has ended before the release: {waiter.exception()}")
+        holder.execute("COMMIT")
+        if concurrent.futures.wait([waiter], TIMEOUT_SECONDS).not_done:
+            raise BugFound(f"expected the lock or 57P03 within {TIMEOUT_SECONDS} s, got no answer")
+
+
+run_reproduction(reproduce_bug)
