@@ -14,12 +14,12 @@ Its argument had the row type of the statement's catalog, and its query that of 
 
 ## Fix
 
-The check of the result types also covers the types of the query's parameters and row variables.
+The check of the result types also covers the types of the query's parameters and row variables. A later expression with a variable of a changed row type also gives `40001`.
 
 ## Cost
 
-Such a query also gets `40001` if it uses only unchanged fields of the variable. A `record` variable without a declared row type is not checked.
+Such a query also gets `40001` if it uses only unchanged fields of the variable. A `record` variable that holds only the fields of a row keeps them, as in PostgreSQL.
 
 ## Test
 
-The script, in `tests/regressions`.
+The script and `routine_variable_keeps_old_row_type.py`, in `tests/regressions`.

@@ -14,8 +14,9 @@ That release stored the text of the literal. Input [now gives one spelling](regp
 
 ## Fix
 
-None was attempted in code. Keeping the typed text would make two spellings of one routine unequal again, and a comparison by OID would not
-correct the stored keys. The changelog has an `UPDATE` that repairs a column, which `--control` runs.
+An attempt kept the typed text of a routine in `public`. It passed the script, but `'public.scan'::regproc = 'scan'::regproc` was false again, and
+the text of a dump turned a stored `scan` into `public.scan`, which a query then missed. It was reverted, because that affects every new value.
+A comparison by OID would not correct the stored keys, and the upgrade rewrites no rows. The changelog has an `UPDATE` that repairs a column, which `--control` runs.
 
 ## Cost
 

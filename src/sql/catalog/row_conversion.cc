@@ -59,4 +59,28 @@ Result<Value> convert_outdated_rows(TypeId type, const Value& value, const Catal
   return Value::from_array(std::move(elements));
 }
 
+bool may_type_differ(Type value_type, const Catalog& old_catalog, const Catalog& catalog,
+                     std::vector<TypeId>& visited_types) {
+  const TypeId type = get_scalar_type(value_type.get_declared_id());
+  if (type == TypeId::kRecord) return true;
+  if (!is_user_type(type) || std::ranges::count(visited_types, type) > 0) return false;
+  visited_types.push_back(type);
+  const CatalogObject* const old_object = old_catalog.find_type_object(type);
+  const CatalogObject* const object = catalog.find_type_object(type);
+  // A temporary type is in neither shared catalog.
+  if (old_object == nullptr || object == nullptr) return old_object != object;
+  if (const auto* schema = std::get_if<TypeSchema>(object);
+      schema != nullptr && !is_composite_type(type)) {
+    return object != old_object ||
+           may_type_differ(schema->base_type, old_catalog, catalog, visited_types);
+  }
+  return !std::ranges::equal(
+      get_object_columns(*old_object), get_object_columns(*object),
+      [&](const ColumnSchema& old_column, const ColumnSchema& column) {
+        return old_column.id == column.id && old_column.name == column.name &&
+               old_column.type == column.type &&
+               !may_type_differ(column.type, old_catalog, catalog, visited_types);
+      });
+}
+
 }  // namespace quorate

@@ -16,4 +16,9 @@ namespace quorate {
 Result<Value> convert_outdated_rows(TypeId type, const Value& value, const Catalog& old_catalog,
                                     const Catalog& catalog);
 
+// Returns whether the catalogs can interpret a value of value_type differently. Skips and extends
+// visited_types.
+bool may_type_differ(Type value_type, const Catalog& old_catalog, const Catalog& catalog,
+                     std::vector<TypeId>& visited_types);
+
 }  // namespace quorate

@@ -258,10 +258,11 @@ Result<void> SessionContext::check_catalog_age() const {
   // A routine's query may have returned rows of the transaction that has changed the schema.
   const ExecutionState& execution = transaction_state.execution;
   const auto is_outdated = [&](const Catalog& candidate) {
-    return candidate.get_shared_part().get_change_count() < execution.nested_catalog_change_count;
+    return candidate.get_shared_part().get_change_count() <
+           execution.nested_catalog->get_shared_part().get_change_count();
   };
   // A catalog with uncommitted changes has no change count.
-  if (transaction != nullptr && execution.snapshot_catalog &&
+  if (transaction != nullptr && execution.nested_catalog && execution.snapshot_catalog &&
       is_outdated(*execution.snapshot_catalog) && is_outdated(*catalog)) {
     return make_conflict_error("a concurrent schema change");
   }

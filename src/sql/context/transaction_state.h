@@ -81,8 +81,8 @@ struct ExecutionState {
   bool needs_statement_snapshots = false;
   // That of the first nested query that reads a table.
   std::optional<MonotonicTime> nested_read_time;
-  // That of the newest catalog with which a routine's query has run at a snapshot of its own.
-  std::uint64_t nested_catalog_change_count = 0;
+  // The newest catalog with which a routine's query has run at a snapshot of its own, or null.
+  std::shared_ptr<const Catalog> nested_catalog;
   bool has_requested_id = false;
   // A sequence of the snapshot was needed after another transaction had dropped it, or a setval
   // has followed a cached value that was not the newest.

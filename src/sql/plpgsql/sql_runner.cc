@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/row_conversion.h"
 #include "sql/evaluator/evaluator.h"
 #include "sql/parser/preprocessor.h"
 #include "sql/plan_cache/plan_properties.h"
@@ -176,8 +177,32 @@ Result<std::shared_ptr<BoundSql>> SqlRunner::get_bound_sql(const Sql& sql) {
   return statements[&sql] = std::move(bound);
 }
 
+// A row variable must not show its old columns after a query of the routine has seen the new ones.
+Result<void> SqlRunner::check_row_types(const BoundSql& bound) const {
+  Result<void> result = context_.check_catalog_age();
+  if (result) return {};
+  const Catalog& newer_catalog = *context_.transaction_state.execution.nested_catalog;
+  std::vector<TypeId> visited_types;
+  const auto has_changed = [&](TypeId type) {
+    return is_composite_type(get_scalar_type(type)) &&
+           may_type_differ({type}, context_.catalog->get_shared_part(),
+                           newer_catalog.get_shared_part(), visited_types);
+  };
+  for (const auto& [index, columns, row_type] : bound.dependencies) {
+    if (has_changed(row_type) ||
+        (columns && std::ranges::any_of(*columns, [&](const ResultColumn& column) {
+           return has_changed(column.type.id);
+         }))) {
+      return result;
+    }
+  }
+  return {};
+}
+
 Result<void> SqlRunner::load_parameters(const BoundSql& bound) {
   using enum BoundSql::Source::Part;
+  if (context_.transaction_state.execution.nested_catalog) [[unlikely]]
+    TRY(check_row_types(bound));
   frame_.parameters.clear();
   for (const auto& [index, field_index, part] : bound.parameters) {
     const Variable& variable = variables_.get_variable(index);

@@ -57,6 +57,7 @@ class SqlRunner {
 
  private:
   Result<std::shared_ptr<BoundSql>> get_bound_sql(const Sql& sql);
+  [[nodiscard]] Result<void> check_row_types(const BoundSql& bound) const;
   Result<void> load_parameters(const BoundSql& bound);
   // Returns the expression of a statement that needs no execution, or nullptr.
   [[nodiscard]] std::shared_ptr<const plan::Expression> find_expression(

@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "sql/catalog/relation_uses.h"
+#include "sql/catalog/row_conversion.h"
 #include "sql/catalog/temporary_transaction.h"
 #include "sql/context/temporary_objects.h"
 #include "sql/plan/privileges.h"
@@ -80,31 +81,6 @@ bool has_moved_fields(const Catalog& old_catalog, const Catalog& catalog) {
   });
 }
 
-// Returns whether the catalogs can interpret a value of value_type differently. Skips and extends
-// visited_types.
-bool may_type_differ(Type value_type, const Catalog& old_catalog, const Catalog& catalog,
-                     std::vector<TypeId>& visited_types) {
-  const TypeId type = get_scalar_type(value_type.get_declared_id());
-  if (type == TypeId::kRecord) return true;
-  if (!is_user_type(type) || std::ranges::count(visited_types, type) > 0) return false;
-  visited_types.push_back(type);
-  const CatalogObject* const old_object = old_catalog.find_type_object(type);
-  const CatalogObject* const object = catalog.find_type_object(type);
-  if (old_object == nullptr || object == nullptr) return true;
-  if (const auto* schema = std::get_if<TypeSchema>(object);
-      schema != nullptr && !is_composite_type(type)) {
-    return object != old_object ||
-           may_type_differ(schema->base_type, old_catalog, catalog, visited_types);
-  }
-  return !std::ranges::equal(
-      get_object_columns(*old_object), get_object_columns(*object),
-      [&](const ColumnSchema& old_column, const ColumnSchema& column) {
-        return old_column.id == column.id && old_column.name == column.name &&
-               old_column.type == column.type &&
-               !may_type_differ(column.type, old_catalog, catalog, visited_types);
-      });
-}
-
 // Returns the types of the parameters, and of the row variables that are passed as their fields.
 std::vector<Type> list_input_types(const NestedStatement& statement, const Portal& portal) {
   const std::span<const Type> parameter_types = portal.statement->get_parameter_types();
@@ -154,7 +130,7 @@ class SnapshotScope {
       return make_conflict_error("a concurrent change of a row type");
     }
     if (catalog.get_change_count() > old_catalog.get_change_count())
-      execution.nested_catalog_change_count = catalog.get_change_count();
+      execution.nested_catalog = context_.get_catalog();
     return true;
   }
 
