@@ -21,7 +21,7 @@ bool are_columns_equal(const ColumnSchema& left, const ColumnSchema& right) {
 
 bool has_changed_relation(const StatementContext& context, TransactionRunner& runner,
                           const Catalog& old_catalog, std::uint64_t old_schema_version) {
-  return std::ranges::any_of(context.used_trees.get_relation_ids(), [&](ObjectId id) {
+  return std::ranges::any_of(context.used_trees.get_locked_relation_ids(), [&](ObjectId id) {
     return !has_same_definition(old_catalog, *context.catalog, id) ||
            runner.has_tree_changed_since(get_exclusive_lock_id(id), old_schema_version);
   });
@@ -113,7 +113,7 @@ Result<void> check_relation_changes(const StatementContext& context, Transaction
 Result<void> validate_relation_reads(StatementContext& context, bool keeps_all_writes) {
   const UsedTrees& used_trees = context.used_trees;
   TRY(check_relation_moves(context));
-  for (const ObjectId id : used_trees.get_relation_ids()) {
+  for (const ObjectId id : used_trees.get_locked_relation_ids()) {
     const auto* table = context.catalog->find_object<TableSchema>(id);
     // C1 already applies to a tree that the commit writes.
     if (table != nullptr && keeps_all_writes && used_trees.has_written(*table)) continue;

@@ -24,6 +24,8 @@ struct TableFreezes {
   std::set<ObjectId> locked_table_ids;
   // The last commit attempt needed a freeze that published lacked.
   bool has_missing_freeze = false;
+  // The migration has changed nothing, so several application instances can be repeating it.
+  bool is_repetition = false;
 };
 
 }  // namespace quorate

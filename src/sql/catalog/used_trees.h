@@ -19,6 +19,15 @@ namespace quorate {
 // the client may have seen the results. The rows of a table are identified by its clustered tree.
 class UsedTrees {
  public:
+  // See sql/session/implicit_locks.h.
+  struct ImplicitLock {
+    bool is_access_exclusive = false;
+    // The transaction had used the table before the lock.
+    bool follows_use = false;
+    // A later statement has used any table, so its result depends on the wait for the lock.
+    bool precedes_query = false;
+  };
+
   void record_read(const TableSchema& table, const IndexSchema& index, bool is_unbounded = false) {
     const Read read{table.id, table.get_clustered_index().tree, index.tree, is_unbounded};
     if (std::find(reads_.rbegin(), reads_.rend(), read) == reads_.rend()) reads_.push_back(read);
@@ -26,6 +35,11 @@ class UsedTrees {
   // For a table or view that a plan reads.
   void record_relation(ObjectId id) {
     if (std::ranges::count(relation_ids_, id) == 0) relation_ids_.push_back(id);
+    record_locked_relation(id);
+  }
+  // For one that PostgreSQL locks against schema changes, although no plan may read it.
+  void record_locked_relation(ObjectId id) {
+    if (std::ranges::count(locked_relation_ids_, id) == 0) locked_relation_ids_.push_back(id);
   }
   void record_outdated_relation() { has_outdated_relation_ = true; }
   void record_write(const TableSchema& table) {
@@ -70,6 +84,16 @@ class UsedTrees {
     }
   }
   void record_alteration(ObjectId table_id) { altered_table_ids_.insert(table_id); }
+  void record_implicit_lock(const TableSchema& table, bool is_access_exclusive) {
+    const bool follows_use = has_written(table) || has_read(table) ||
+                             std::ranges::count(locked_relation_ids_, table.id) > 0;
+    implicit_locks_.try_emplace(table.id, ImplicitLock{.follows_use = follows_use})
+        .first->second.is_access_exclusive |= is_access_exclusive;
+  }
+  void record_query_under_locks() {
+    for (auto& [id, lock] : implicit_locks_)
+      lock.precedes_query = true;
+  }
   // For the untracked scan of a new index or constraint, which the commit repeats.
   void record_schema_scan(const TableSchema& table) {
     schema_scans_.push_back({table.id, table.get_clustered_index().tree, TreeId::kNone, true});
@@ -131,21 +155,34 @@ class UsedTrees {
     return replaced_table_ids_.contains(table_id);
   }
   [[nodiscard]] std::span<const ObjectId> get_relation_ids() const { return relation_ids_; }
+  // Includes those of get_relation_ids.
+  [[nodiscard]] std::span<const ObjectId> get_locked_relation_ids() const {
+    return locked_relation_ids_;
+  }
   // Returns whether another transaction has redefined one of those after the read.
   [[nodiscard]] bool has_outdated_relation() const { return has_outdated_relation_; }
   // Returns the tables whose definition was replaced or erased.
   [[nodiscard]] const std::set<ObjectId>& get_altered_table_ids() const {
     return altered_table_ids_;
   }
+  [[nodiscard]] const std::map<ObjectId, ImplicitLock>& get_implicit_locks() const {
+    return implicit_locks_;
+  }
+  [[nodiscard]] bool has_query_under_lock() const {
+    return std::ranges::any_of(implicit_locks_,
+                               [](const auto& entry) { return entry.second.precedes_query; });
+  }
 
   void clear() {
     reads_.clear();
     relation_ids_.clear();
+    locked_relation_ids_.clear();
     has_outdated_relation_ = false;
     schema_scans_.clear();
     written_trees_.clear();
     read_counter_keys_.clear();
     altered_table_ids_.clear();
+    implicit_locks_.clear();
     replaced_table_ids_.clear();
     earlier_snapshots_.clear();
     counter_snapshots_.clear();
@@ -168,11 +205,13 @@ class UsedTrees {
 
   absl::InlinedVector<Read, 16> reads_;
   absl::InlinedVector<ObjectId, 8> relation_ids_;
+  absl::InlinedVector<ObjectId, 8> locked_relation_ids_;
   bool has_outdated_relation_ = false;
   std::vector<Read> schema_scans_;
   absl::InlinedVector<WrittenTree, 8> written_trees_;
   absl::InlinedVector<std::string, 4> read_counter_keys_;
   std::set<ObjectId> altered_table_ids_;
+  std::map<ObjectId, ImplicitLock> implicit_locks_;
   std::set<ObjectId> replaced_table_ids_;
   std::map<ObjectId, std::shared_ptr<Transaction>> earlier_snapshots_;
   std::map<std::string, std::shared_ptr<Transaction>> counter_snapshots_;

@@ -19,6 +19,8 @@ struct LostMigration {
   Duration timeout{};
   std::optional<Duration> max_timeout;
   MonotonicTime expiry_time;
+  // See TableFreezes.
+  bool is_repetition = false;
 };
 
 // Keeps the lost migrations of one writer, by a hash of their first statement, for a retry that is

@@ -25,6 +25,8 @@ constexpr Duration kMaxExecutionDuration = std::chrono::minutes(30);
 constexpr Duration kMaxRepeatedTimeout = std::chrono::seconds(10);
 // A migration tool has to be started again for a retry.
 constexpr Duration kLateRetryWindow = std::chrono::minutes(5);
+// The wait for the freezes of other retries lasts at most this many timeouts.
+constexpr int kMaxEarlierFreezeCount = 8;
 constexpr Duration kMinPollInterval = 2ms;
 constexpr Duration kMaxPollInterval = 50ms;
 
@@ -60,9 +62,12 @@ Result<void> TableFreezer::freeze_for_retry() {
   if (context_.shared.loop.get_time() >= retry_deadline_) {
     max_timeout_ = migration ? migration->max_timeout : std::nullopt;
     if (!migration || !TRY(has_any_table(migration->table_ids))) return {};
+    if (migration->is_repetition)
+      TRY(wait_for_other_freezes(migration->table_ids, migration->timeout));
     return freeze_tables(migration->table_ids, migration->timeout, /*follows_snapshot=*/false);
   }
   if (!retry || !TRY(has_any_table(retry->table_ids))) return {};
+  if (retry->is_repetition) TRY(wait_for_other_freezes(retry->table_ids, retry->timeout));
   TRY(freeze_tables(retry->table_ids, retry->timeout, /*follows_snapshot=*/false));
   context_.freezes.required_table_ids = std::move(retry->table_ids);
   return {};
@@ -89,8 +94,11 @@ Result<void> TableFreezer::freeze_for_reexecution() {
 void TableFreezer::record_statement_failure() {
   const TransactionState& state = context_.transaction_state;
   if (!state.has_lost || context_.transaction == nullptr ||
-      !context_.has_changed_shared_catalog() ||
       context_.settings.get_isolation() != IsolationLevel::kReadCommitted) {
+    return;
+  }
+  if (!context_.has_changed_shared_catalog()) {
+    record_implicit_locks();
     return;
   }
   record_table_locks();
@@ -120,6 +128,19 @@ void TableFreezer::record_table_locks() {
   }
 }
 
+void TableFreezer::record_implicit_locks() {
+  for (const auto& [id, lock] : context_.used_trees.get_implicit_locks()) {
+    const auto* table =
+        context_.transaction_state.execution.snapshot_catalog->find_object<TableSchema>(id);
+    if (table == nullptr || !context_.used_trees.has_scanned(*table)) continue;
+    TableFreezes& freezes = context_.freezes;
+    (is_too_large_to_lock(*table).value_or(false) ? freezes.required_table_ids
+                                                  : freezes.locked_table_ids)
+        .insert(id);
+    freezes.is_repetition = true;
+  }
+}
+
 void TableFreezer::end_transaction() {
   if (proposal_ids_.empty() && context_.freezes.required_table_ids.empty() &&
       context_.freezes.locked_table_ids.empty()) [[likely]] {
@@ -138,9 +159,11 @@ void TableFreezer::end_transaction() {
   const MonotonicTime now = context_.shared.loop.get_time();
   const Duration timeout = choose_timeout();
   retry_deadline_ = now + kRetryWindow;
-  if (!freezes.required_table_ids.empty()) retry_ = {freezes.required_table_ids, timeout};
+  if (!freezes.required_table_ids.empty())
+    retry_ = {freezes.required_table_ids, timeout, freezes.is_repetition};
   context_.shared.writer.lost_migrations.add_migration(
-      first_statement_hash_, {std::move(table_ids), timeout, max_timeout_, now + kLateRetryWindow});
+      first_statement_hash_,
+      {std::move(table_ids), timeout, max_timeout_, now + kLateRetryWindow, freezes.is_repetition});
 }
 
 Result<void> TableFreezer::freeze_for_truncation(std::span<const TableSchema* const> tables) {
@@ -184,6 +207,32 @@ Result<bool> TableFreezer::wait_for_freeze(const SchemaProposal& proposal, Durat
   return !proposal.has_ended;
 }
 
+Result<void> TableFreezer::wait_for_other_freezes(const std::set<ObjectId>& table_ids,
+                                                  Duration timeout) {
+  const auto is_other_freeze = [&](const SchemaProposal& proposal) {
+    return std::ranges::count(proposal_ids_, proposal.id) == 0 &&
+           !is_abandoned(context_.shared.transaction_manager, proposal) &&
+           std::ranges::any_of(table_ids, [&](ObjectId id) {
+             return proposal.catalog->find_option({id}, kFrozenOptionName) != nullptr;
+           });
+  };
+  const EventLoop& loop = context_.shared.loop;
+  const MonotonicTime deadline = loop.get_time() + kMaxEarlierFreezeCount * timeout;
+  for (Duration interval = kMinPollInterval; loop.get_time() < deadline;
+       interval = std::min(2 * interval, kMaxPollInterval)) {
+    const auto catalog = TRY(read_newest_catalog());
+    if (std::ranges::none_of(catalog->get_proposals(), is_other_freeze)) break;
+    sleep_fiber(interval);
+    TRY(context_.check_session_interrupt());
+  }
+  return {};
+}
+
+Result<std::shared_ptr<const Catalog>> TableFreezer::read_newest_catalog() const {
+  const std::unique_ptr<Transaction> newest = TRY(context_.independent_runner->begin({}));
+  return context_.shared.catalogs.get_catalog(*newest);
+}
+
 Result<void> TableFreezer::freeze_tables(const std::set<ObjectId>& table_ids, Duration timeout,
                                          bool follows_snapshot) {
   const std::string id = proposal_ids_.emplace_back(
@@ -211,8 +260,7 @@ Duration TableFreezer::choose_timeout() {
 }
 
 Result<bool> TableFreezer::has_any_table(const std::set<ObjectId>& table_ids) const {
-  const std::unique_ptr<Transaction> newest = TRY(context_.independent_runner->begin({}));
-  const auto catalog = TRY(context_.shared.catalogs.get_catalog(*newest));
+  const auto catalog = TRY(read_newest_catalog());
   return std::ranges::any_of(
       table_ids, [&](ObjectId id) { return catalog->find_object<TableSchema>(id) != nullptr; });
 }

@@ -49,6 +49,8 @@ class TableFreezer {
   void record_statement_failure();
   // Call when a schema change has lost. Its late retry then freezes the tables of LOCK TABLE.
   void record_table_locks();
+  // If the transaction loses, its retry freezes the implicitly locked tables that it has scanned.
+  void record_implicit_locks();
   // Call once the transaction has committed or was discarded. Further calls do nothing.
   void end_transaction();
 
@@ -60,12 +62,16 @@ class TableFreezer {
   struct Retry {
     std::set<ObjectId> table_ids;
     Duration timeout;
+    bool is_repetition;
   };
 
+  // A freeze fails the holder of an earlier one, so concurrent retries would fail each other.
+  Result<void> wait_for_other_freezes(const std::set<ObjectId>& table_ids, Duration timeout);
   Result<void> freeze_tables(const std::set<ObjectId>& table_ids, Duration timeout,
                              bool follows_snapshot);
   // Returns the timeout for the successor of the current execution.
   Duration choose_timeout();
+  Result<std::shared_ptr<const Catalog>> read_newest_catalog() const;
   // Reads the newest catalog. Even the freeze of no table is a schema change, which can fail the
   // open transactions of waiting sessions.
   Result<bool> has_any_table(const std::set<ObjectId>& table_ids) const;

@@ -29,14 +29,6 @@
 namespace quorate {
 namespace {
 
-bool is_access_exclusive(const ast::TableAction& action) {
-  const auto* constraint = std::get_if<ast::ConstraintDefinition>(&action);
-  if (constraint != nullptr) return !std::holds_alternative<ast::ForeignKeyDefinition>(*constraint);
-  return !std::holds_alternative<ast::ValidateConstraint>(action) &&
-         !std::holds_alternative<ast::SetColumnHint>(action) &&
-         !std::holds_alternative<ast::EnableTriggers>(action);
-}
-
 // Returns whether PostgreSQL takes an ACCESS EXCLUSIVE lock on the tables that statement changes
 // and keeps. A standalone DROP INDEX can be CONCURRENTLY.
 bool excludes_readers(const ast::DdlStatement& statement, bool is_standalone) {
@@ -64,6 +56,14 @@ void mark_exclusive_locks(CatalogEditor& editor, const Catalog& old_catalog) {
 }
 
 }  // namespace
+
+bool is_access_exclusive(const ast::TableAction& action) {
+  const auto* constraint = std::get_if<ast::ConstraintDefinition>(&action);
+  if (constraint != nullptr) return !std::holds_alternative<ast::ForeignKeyDefinition>(*constraint);
+  if (const auto* hint = std::get_if<ast::SetColumnHint>(&action)) return hint->is_storage_option;
+  return !std::holds_alternative<ast::ValidateConstraint>(action) &&
+         !std::holds_alternative<ast::EnableTriggers>(action);
+}
 
 Result<DdlResult> execute_ddl(const ast::DdlStatement& statement, const DdlParameters& parameters,
                               StatementContext& context, std::shared_ptr<const Catalog> catalog,

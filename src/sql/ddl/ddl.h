@@ -62,6 +62,9 @@ struct DdlResult {
   ObjectId routine_id = 0;
 };
 
+// Returns whether PostgreSQL takes an ACCESS EXCLUSIVE lock on the table for action.
+[[nodiscard]] bool is_access_exclusive(const ast::TableAction& action);
+
 // Executes statement in context.transaction. catalog is the owner of context.catalog, which is
 // unchanged on return. is_standalone says that the statement is the whole transaction, so that the
 // scan of a large table may be left to a PostCommitTask.

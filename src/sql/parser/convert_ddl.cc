@@ -420,7 +420,7 @@ Result<ast::TableAction> convert_table_action(const AlterTableCmd& command) {
     case AT_SetStatistics:
     case AT_SetStorage:
     case AT_SetCompression:
-      return ast::SetColumnHint{name};
+      return ast::SetColumnHint{name, command.subtype != AT_SetStatistics};
     default:
       return make_unsupported_error(
           fmt::format("ALTER TABLE ... {}", get_unsupported_action_name(command.subtype)));

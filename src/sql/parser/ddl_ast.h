@@ -274,6 +274,8 @@ struct RenameConstraint {
 // An option for PostgreSQL's statistics or storage, which has no effect here.
 struct SetColumnHint {
   std::string column;
+  // SET STORAGE or SET COMPRESSION.
+  bool is_storage_option = false;
 };
 
 struct SetReplicaIdentity {

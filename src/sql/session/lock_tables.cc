@@ -109,9 +109,8 @@ Result<void> repeat_table_locks(SessionContext& context, const Catalog& old_cata
 
 // Aborts the open transactions that PostgreSQL's lock of the table would have excluded.
 // fences_readers includes the READ COMMITTED ones that write, and have only searched the table.
-void fence_table(Transaction& transaction, const ExecutionState& execution, ObjectId table_id,
-                 TreeId tree, bool fences_readers) {
-  const bool is_access_exclusive = execution.access_exclusive_table_ids.contains(table_id);
+void fence_table(Transaction& transaction, ObjectId table_id, TreeId tree, bool is_access_exclusive,
+                 bool fences_readers) {
   transaction.mark_schema_change(get_fence_id(tree));
   if (fences_readers || is_access_exclusive)
     transaction.mark_schema_change(get_fence_id(get_table_guard_tree(table_id)));
@@ -137,13 +136,18 @@ Result<void> lock_tables(const ast::LockTables& statement, SessionContext& conte
     const bool has_new_lock = context.transaction_state.execution.has_new_lock;
     if (statement.mode <= Mode::kMaintenance) {
       if (has_new_lock) TRY(transactions.handle_new_lock());
-      TRY(transactions.acquire_snapshot());
+      TRY(transactions.begin_weak_table_lock());
     } else {
       if (has_new_lock) has_new_snapshot |= TRY(transactions.handle_new_table_lock());
       TRY(transactions.begin_table_lock());
     }
   }
-  if (statement.mode <= Mode::kMaintenance) return {};
+  if (statement.mode <= Mode::kMaintenance) {
+    if (context.settings.get_isolation() != IsolationLevel::kReadCommitted) return {};
+    for (const ObjectId id : locked_ids)
+      context.used_trees.record_locked_relation(id);
+    return {};
+  }
   WaitingStatement::declare_table_lock(context.get_shared_transaction());
   if (has_new_snapshot) TRY(repeat_table_locks(context, *old_catalog));
   context.transaction_state.execution.locked_hierarchy_ids.merge(hierarchy_ids);
@@ -170,7 +174,8 @@ Result<void> fence_locked_tables(SessionContext& context) {
   TransactionRunner& runner = *context.independent_runner;
   TRY(convert_unknown_outcome(runner.run_one_shot({}, [&](Transaction& transaction) {
     for (const auto [id, tree] : trees) {
-      fence_table(transaction, execution, id, tree, /*fences_readers=*/false);
+      fence_table(transaction, id, tree, execution.access_exclusive_table_ids.contains(id),
+                  /*fences_readers=*/false);
     }
     transaction.mark_schema_change(kTableLockFenceTree);
     return Result<void>();
@@ -206,6 +211,40 @@ void fence_altered_tables(const SessionContext& context, Transaction& transactio
   }
 }
 
+Result<void> fence_implicit_locks(const SessionContext& context, Transaction& transaction,
+                                  bool is_rollback) {
+  const ExecutionState& execution = context.transaction_state.execution;
+  const bool has_writes =
+      !is_rollback && (context.used_trees.has_writes() || context.has_changed_shared_catalog());
+  bool has_fence = false;
+  bool follows_use = !execution.is_shared_by_locked_table.empty();
+  for (const auto& [id, lock] : context.used_trees.get_implicit_locks()) {
+    const auto* old_table = execution.snapshot_catalog->find_object<TableSchema>(id);
+    if (!lock.precedes_query || old_table == nullptr) continue;
+    // A committed change of the definition marks the trees itself.
+    const auto* table = context.catalog->find_object<TableSchema>(id);
+    if (!is_rollback && table != old_table &&
+        (table == nullptr || !table->partitioning ||
+         !differ_only_in_partitions(*old_table, *table))) {
+      if (lock.is_access_exclusive) transaction.mark_schema_change(get_exclusive_lock_id(id));
+      continue;
+    }
+    fence_table(transaction, id, old_table->get_clustered_index().tree, lock.is_access_exclusive,
+                /*fences_readers=*/has_writes);
+    has_fence = true;
+    follows_use |= lock.follows_use;
+  }
+  if (!has_fence) return {};
+  // These fences exempt the commit from earlier ones (C1), which is right only if it validates each
+  // use of the tables. Otherwise it must lose to every holder that ends first, by mark or by page.
+  if (follows_use && !is_rollback) {
+    TRY(transaction.contains(kTableLockFenceTree, "", ReadMode::kExclusive));
+  } else {
+    transaction.mark_schema_change(kTableLockFenceTree);
+  }
+  return {};
+}
+
 Result<void> exclude_open_writes(SessionContext& context) {
   const auto& locked_tables = context.transaction_state.execution.is_shared_by_locked_table;
   if (locked_tables.empty()) return {};
@@ -224,8 +263,9 @@ Result<void> exclude_open_writes(SessionContext& context) {
     // the table depends on a tree that only fences mark.
     if (!is_shared_reader && context.used_trees.has_written(*table))
       TRY(context.transaction->contains(kTableLockFenceTree, "", ReadMode::kValidated));
-    fence_table(*context.transaction, context.transaction_state.execution, id,
-                table->get_clustered_index().tree, /*fences_readers=*/has_writes);
+    fence_table(*context.transaction, id, table->get_clustered_index().tree,
+                context.transaction_state.execution.access_exclusive_table_ids.contains(id),
+                /*fences_readers=*/has_writes);
   }
   return {};
 }

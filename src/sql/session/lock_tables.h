@@ -19,6 +19,11 @@ Result<void> fence_locked_tables(SessionContext& context);
 void fence_altered_tables(const SessionContext& context, Transaction& transaction,
                           bool is_rollback);
 
+// Likewise for each implicit lock (implicit_locks.h) that a query has followed. is_rollback says
+// that transaction is an independent one.
+Result<void> fence_implicit_locks(const SessionContext& context, Transaction& transaction,
+                                  bool is_rollback);
+
 // Call before the commit. Makes it fail or re-execute the writes of the locked tables that have an
 // earlier snapshot (C1), because PostgreSQL would have ordered them before or after the holder.
 Result<void> exclude_open_writes(SessionContext& context);

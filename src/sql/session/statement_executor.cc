@@ -572,6 +572,13 @@ Result<std::uint64_t> StatementExecutor::execute_copy_in(const ast::CopyStatemen
       return make_error(ErrorCode::kSerializationFailure,
                         "could not serialize access due to a change of the columns during COPY");
     }
+    if (context_.settings.get_isolation() == IsolationLevel::kReadCommitted) {
+      context_.used_trees.record_query_under_locks();
+      // PostgreSQL locks the table also if there is no row.
+      for (const RelationAccess& access : plan.query->accesses) {
+        if (!is_temporary_id(access.id)) context_.used_trees.record_locked_relation(access.id);
+      }
+    }
     return transactions_.run_unrepeatable_statement([&] {
       return run_modifying_statement(context_, [&]() -> Result<void> {
         row_count = TRY(execute_copy_from(plan, context_, input));

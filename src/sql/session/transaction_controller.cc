@@ -314,6 +314,12 @@ Result<void> TransactionController::begin_table_lock() {
   return move_snapshot(/*may_share_sync_point=*/false);
 }
 
+Result<void> TransactionController::begin_weak_table_lock() {
+  TRY(acquire_snapshot());
+  // The end of an earlier holder must not count as a change under this lock.
+  return renews_snapshot() ? begin_statement(StatementKind::kRead) : Result<void>();
+}
+
 Result<bool> TransactionController::handle_new_table_lock() {
   // After a failed replacement, a ROLLBACK TO could continue without the reads of those tables.
   const bool starts_over =
@@ -375,6 +381,14 @@ Result<void> TransactionController::record_plan(const Plan& plan) {
   };
   context_.sequences.begin_statement(plan.calls_setval,
                                      std::ranges::any_of(plan.accesses, is_read));
+  if (!context_.used_trees.get_implicit_locks().empty() &&
+      std::ranges::any_of(plan.accesses, [&](const RelationAccess& access) {
+        return context_.catalog->find_object<ViewSchema>(access.id) != nullptr ||
+               (!is_temporary_id(access.id) &&
+                context_.catalog->find_object<TableSchema>(access.id) != nullptr);
+      })) {
+    context_.used_trees.record_query_under_locks();
+  }
   if (!plan.accesses.empty() && is_interactive() && get_options().is_read_committed) {
     const std::set<ObjectId>& altered_ids = context_.used_trees.get_altered_table_ids();
     has_read_under_table_lock_ =
@@ -497,12 +511,18 @@ Result<void> TransactionController::prepare_late_retry() {
 Result<void> TransactionController::replace_snapshot(bool is_strong) {
   TRY(portals_.buffer_running_portals());
   const std::shared_ptr<const Catalog> old_catalog = context_.get_catalog();
+  // Those of LOCK TABLE in a mode below SHARE.
+  const std::vector<ObjectId> locked_ids(context_.used_trees.get_locked_relation_ids().begin(),
+                                         context_.used_trees.get_locked_relation_ids().end());
   detach_transaction();
   interactive_transaction_.reset();
   // A statement that has only used a sequence has written nothing in the transaction.
   state_.execution.has_writing_statement = false;
   Result<void> result = take_snapshot(is_strong);
   if (!result || context_.get_catalog() != old_catalog) state_.replay_log.stop_recording();
+  if (!result) return result;
+  for (const ObjectId id : locked_ids)
+    context_.used_trees.record_locked_relation(id);
   return result;
 }
 
@@ -742,12 +762,13 @@ Result<void> TransactionController::publish_rollback() {
 // A transaction that has used a table before its lock counts as the earlier one in PostgreSQL. So
 // the reads under that lock must not precede its commit, as for a holder that commits.
 Result<void> TransactionController::fence_rolled_back_locks() {
-  if (!has_read_under_table_lock_) return fence_locked_tables(context_);
+  const bool has_implicit_lock = context_.used_trees.has_query_under_lock();
+  if (!has_read_under_table_lock_ && !has_implicit_lock) return fence_locked_tables(context_);
   TRY(context_.transaction->validate_tail_reads());
-  if (!context_.used_trees.get_altered_table_ids().empty()) {
+  if (!context_.used_trees.get_altered_table_ids().empty() || has_implicit_lock) {
     TRY(context_.independent_runner->run_one_shot({}, [&](Transaction& transaction) {
       fence_altered_tables(context_, transaction, /*is_rollback=*/true);
-      return Result<void>();
+      return fence_implicit_locks(context_, transaction, /*is_rollback=*/true);
     }));
   }
   return fence_locked_tables(context_);
@@ -838,6 +859,10 @@ Result<void> TransactionController::prepare_commit() {
   if (state_.execution.has_writing_statement) TRY(validate_described_relations(context_));
   TRY(context_.sequences.get_replaced_counters().prepare_commit());
   TRY(exclude_open_writes(context_));
+  if (context_.used_trees.has_query_under_lock()) {
+    TRY(fence_implicit_locks(context_, *context_.transaction, /*is_rollback=*/false));
+    if (!context_.has_changed_shared_catalog()) context_.freezer.record_implicit_locks();
+  }
   if (get_options().is_read_committed && state_.execution.has_used_savepoint)
     fence_altered_tables(context_, *context_.transaction, /*is_rollback=*/false);
   const ExecutionState& execution = state_.execution;

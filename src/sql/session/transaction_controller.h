@@ -63,6 +63,8 @@ class TransactionController {
   Result<void> begin_statement(StatementKind kind, bool is_repeatable = false);
   // Replaces begin_statement for a LOCK TABLE that reads the rows.
   Result<void> begin_table_lock();
+  // For the modes below SHARE.
+  Result<void> begin_weak_table_lock();
   // Like handle_new_lock. If only such statements precede, takes a new snapshot and returns true.
   // The caller must then read their tables again.
   Result<bool> handle_new_table_lock();

@@ -13,6 +13,7 @@
 #include "sql/plan/privileges.h"
 #include "sql/plpgsql/interpreter.h"
 #include "sql/plpgsql/routine_calls.h"
+#include "sql/session/implicit_locks.h"
 #include "sql/session/initial_settings.h"
 #include "sql/session/lock_tables.h"
 #include "sql/session/statement_executor.h"
@@ -182,8 +183,16 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::DdlStatement& s
   index_statement_ = is_standalone && is_unnamed_index ? portal.statement : nullptr;
   const std::optional<std::uint64_t> row_count = result.row_count;
   const auto* routine = result.catalog->find_object<RoutineSchema>(result.routine_id);
+  const std::shared_ptr<const Catalog> old_catalog = context_.get_catalog();
   transactions_.apply_schema_change(std::move(result));
   record_target_table(context_, statement);
+  if (row_count) context_.used_trees.record_query_under_locks();
+  // A catalog write starts the validation of later reads too.
+  if (context_.settings.get_isolation() == IsolationLevel::kReadCommitted &&
+      record_implicit_locks(context_, statement, *old_catalog) && !is_standalone &&
+      !context_.has_changed_shared_catalog()) {
+    TRY(transactions_.begin_statement(StatementKind::kLocking));
+  }
   if (transactions_.is_interactive())
     TRY(context_.sequences.get_replaced_counters().mark_changed_sequences());
   if (routine != nullptr) TRY(plpgsql::validate_routine(context_, *routine));

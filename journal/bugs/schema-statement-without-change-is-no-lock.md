@@ -1,0 +1,37 @@
+# A schema statement did not count as a lock of a table that it left unchanged
+
+## Found by
+
+An independent model tester, in random interleavings against PostgreSQL 15: `alter_without_effect_passes_open_write.py` and `indirect_table_lock_passes_open_transaction.py`.
+
+## Symptom
+
+Under `READ COMMITTED`, a migration and an open user of a table both committed, each without the other's row. PostgreSQL makes the migration wait. The table was the target of a
+statement without effect, such as `ADD COLUMN IF NOT EXISTS`, a partitioned table that gained or lost a partition, or the parent of a foreign key.
+
+## Cause
+
+Only a catalog write marked the trees of a table and started the validation of reads.
+
+## Fix
+
+`record_implicit_locks` lists the tables that PostgreSQL locks in `SHARE` mode or above, and starts the validation. If a later statement uses a table, the commit or rollback fences them, as for `LOCK TABLE`.
+A fence exempts its commit from earlier fences, so repetitions of one migration do not fail each other. One that used the table before its lock locks `kTableLockFenceTree` instead, and loses to them.
+
+| Rejected | Objection |
+|---|---|
+| Storing the unchanged table again | Of application instances that start at once, all but one would get `40001`, also without any query |
+| Freezing for each late retry at once | A freeze fails the holder of the previous one. Five instances beside updates needed up to 21 attempts. Now a retry waits for that freeze, and they needed up to 5 |
+
+## Cost
+
+A repeated migration that also uses a table is a schema change: it waits for every writer and fails the open users of its tables. Its backfill loses to a concurrent write, and commits by a retry.
+On the same connection, that took up to 7 attempts. Migrations without a backfill, and one-shot ones, committed at once.
+
+## Not covered
+
+From reading the code: locks of sequences and views that stay unchanged, and a lock that no use of a table follows. The latter shows only in that its commit precedes that of an open user.
+
+## Test
+
+Both scripts, and `statement_lock_levels_exclude_users.py`, whose pairs were compared with PostgreSQL 15. `repeated_migrations_commit_beside_writes.py` guards against starvation.
