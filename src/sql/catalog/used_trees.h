@@ -127,6 +127,10 @@ class UsedTrees {
   [[nodiscard]] bool has_read(const TableSchema& table) const {
     return std::ranges::count(reads_, table.get_clustered_index().tree, &Read::table_tree) > 0;
   }
+  [[nodiscard]] bool has_schema_scan(const TableSchema& table) const {
+    return std::ranges::count(schema_scans_, table.get_clustered_index().tree, &Read::table_tree) >
+           0;
+  }
   // Returns whether a read of table had no search key.
   [[nodiscard]] bool has_scanned(const TableSchema& table) const {
     return std::ranges::any_of(reads_, [&](const Read& read) {

@@ -178,7 +178,8 @@ Result<void> TableFreezer::freeze_for_truncation(std::span<const TableSchema* co
         !context_.freezes.published.contains(table->id) &&
         !has_read_overlapping_table(uses, snapshot_catalog,
                                     *snapshot_catalog.find_object<TableSchema>(table->id)) &&
-        !uses.has_written(*table) && TRY(is_too_large_to_lock(*table))) {
+        !uses.has_written(*table) && !uses.has_schema_scan(*table) &&
+        TRY(is_too_large_to_lock(*table))) {
       table_ids.insert(table->id);
     }
   }

@@ -100,7 +100,12 @@ class Proposer {
                                   ? discards_data || reuses_name || changes_writes(old_table)
                                   : discards_data && reuses_name && shows_order;
     if (obsoletes_changes(old_table)) ordered_table_ids_.insert(old_table.id);
-    if (!loses_writes && !uses.has_read_other_index(old_table)) return {};
+    // The commit cannot repeat the scan of a constraint for the rows that it discards.
+    const bool discards_scanned_rows =
+        uses.has_schema_scan(old_table) &&
+        (leaves_partitioned_table ||
+         std::ranges::count(trees, old_table.get_clustered_index().tree) > 0);
+    if (!loses_writes && !discards_scanned_rows && !uses.has_read_other_index(old_table)) return {};
     return exclude_concurrent_writes(old_table);
   }
 

@@ -135,6 +135,26 @@ TableRemovals find_removals(const Catalog& old_catalog, const TableSchema& old_t
   return removals;
 }
 
+bool drops_newly_constrained_column(const TableSchema& committed_table,
+                                    const TableSchema& old_table, const TableSchema& table) {
+  const auto contains_id = [](const auto& parts, auto id) {
+    return std::ranges::any_of(parts, [&](const auto& part) { return part.id == id; });
+  };
+  const auto drops_new_part = [&](auto member) {
+    return std::ranges::any_of(old_table.*member, [&](const auto& part) {
+      return !contains_id(table.*member, part.id) && !contains_id(committed_table.*member, part.id);
+    });
+  };
+  return std::ranges::any_of(committed_table.columns, [&](const ColumnSchema& committed_column) {
+    const auto column =
+        std::ranges::find(old_table.columns, committed_column.id, &ColumnSchema::id);
+    if (column == old_table.columns.end() || contains_id(table.columns, column->id)) return false;
+    return (column->is_not_null && !committed_column.is_not_null) ||
+           drops_new_part(&TableSchema::checks) || drops_new_part(&TableSchema::indexes) ||
+           drops_new_part(&TableSchema::foreign_keys);
+  });
+}
+
 Result<bool> has_replaced_counter(const Catalog& old_catalog, const TableSchema& old_table,
                                   const Catalog& catalog) {
   const std::optional<Relation> successor =

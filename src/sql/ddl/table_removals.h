@@ -49,4 +49,10 @@ Result<std::vector<const SequenceSchema*>> list_default_sequences(const Catalog&
 Result<bool> has_replaced_counter(const Catalog& old_catalog, const TableSchema& old_table,
                                   const Catalog& catalog);
 
+// Returns whether the change from old_table to table drops a column, and with it a constraint that
+// committed_table lacks.
+[[nodiscard]] bool drops_newly_constrained_column(const TableSchema& committed_table,
+                                                  const TableSchema& old_table,
+                                                  const TableSchema& table);
+
 }  // namespace quorate

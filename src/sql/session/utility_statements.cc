@@ -6,6 +6,7 @@
 #include "sql/binder/binder.h"
 #include "sql/context/notification_listener.h"
 #include "sql/ddl/drop.h"
+#include "sql/ddl/table_removals.h"
 #include "sql/ddl/temporary_definitions.h"
 #include "sql/evaluator/row_expression.h"
 #include "sql/foreign_key/after_triggers.h"
@@ -111,6 +112,19 @@ bool may_check_rows(const ast::DdlStatement& statement) {
          std::holds_alternative<ast::AttachPartition>(statement.body);
 }
 
+// The commit cannot repeat the scan of such a constraint, and discards the values that it missed.
+bool drops_scanned_column(const SessionContext& context, const Catalog& old_catalog) {
+  const Catalog& committed_catalog = *context.transaction_state.execution.snapshot_catalog;
+  return std::ranges::any_of(context.used_trees.get_altered_table_ids(), [&](ObjectId id) {
+    const auto* committed_table = committed_catalog.find_object<TableSchema>(id);
+    const auto* old_table = old_catalog.find_object<TableSchema>(id);
+    const auto* table = context.catalog->find_object<TableSchema>(id);
+    return committed_table != nullptr && old_table != nullptr && table != nullptr &&
+           table != old_table &&
+           drops_newly_constrained_column(*committed_table, *old_table, *table);
+  });
+}
+
 void record_target_table(SessionContext& context, const ast::DdlStatement& statement) {
   const ast::QualifiedName* name = nullptr;
   if (const auto* body = std::get_if<ast::AlterTable>(&statement.body)) name = &body->table;
@@ -186,6 +200,7 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::DdlStatement& s
   const std::shared_ptr<const Catalog> old_catalog = context_.get_catalog();
   transactions_.apply_schema_change(std::move(result));
   record_target_table(context_, statement);
+  if (drops_scanned_column(context_, *old_catalog)) context_.used_trees.lock_schema_scans();
   if (row_count) context_.used_trees.record_query_under_locks();
   // A catalog write starts the validation of later reads too.
   if (context_.settings.get_isolation() == IsolationLevel::kReadCommitted &&
