@@ -21,15 +21,21 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `computed_sequence_block_overlaps_other_range.py`
 - `log_catch_up_uses_disk_reserve.py`
 - `simultaneous_serial_inserts_stall_with_small_cache.py`
+- `reads_fail_after_alternating_gaps.py`
+- `polling_with_changing_parameter_never_ends.py`
 - `discarded_disk_excludes_nodes.py`
 - `salvage_cannot_combine_memberships.py`
 - `large_copy_with_random_keys_blocks_inserts.py`
-- `unrelated_insert_fails_cursor_with_routine.py`
+- `random_keys_starve_in_large_table.py`, `named_shared_lock_fails_writer_of_leaf.py`, `notification_split_fails_waiting_transaction.py`
+- `unrelated_insert_fails_cursor_with_routine.py`, `waiting_cursor_with_writing_condition_gets_conflict.py`
+- `retry_loses_while_waiting_for_changing_key.py`
 - `nowait_of_changed_rows_starves.py`, `new_job_fails_protected_search.py`, `queue_workers_stall_on_shared_counter.py`
 - `large_update_blocks_short_writes.py`
 - `table_lock_holder_gets_needless_conflict.py`
 - `slot_creation_after_read_fails_its_block.py`
 - `large_row_blocks_slot_functions.py`
+- `mistaken_freeze_fails_other_transactions.py`
+- `migration_loses_before_first_schema_change.py`
 - `compaction_fails_schema_changing_delete.py`, `scans_of_empty_leaves_abort_reload.py`
 - `sender_without_retries_gets_conflict.py`
 - `shared_lock_of_other_row_fails_clock_reader.py`

@@ -116,6 +116,7 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 ## Tests
 
 - The simulator never exercises a foreign forced restart.
+- With the settings of `reads_fail_while_all_replicas_catch_up.py`, the second zone had no gap after missing 40 to 70 MB, so that script may miss its trigger. `stalled_complete_replicas_block_gap_reads.py` checks that both zones have one.
 - No seed reaches the spare sequence ranges, because their thresholds are not drawn.
 - `ProtectedReadTest.FindsTheWriteOfASessionThatHasPassedATableLock` also passes without `declare_table_lock`.
 - No test notices if `SyncPoints::request_point` shares the sync point of an earlier round.

@@ -15,3 +15,21 @@ An independent model tester, report `recorded`, listed these changes. The review
 | T10 | A rate below `--min-freight-rate` no longer failed a scenario | Read | **Restored,** with the wait of 1 minute. The failure now follows the check of the history. The recorded high-rate runs had 10 of 456 rounds below that rate |
 | T11 | The freight load stopped before the final reads | Read | **Restored.** The reported rate still covers only the rounds of faults |
 | T11 | ThreadSanitizer suppresses Abseil's time zone loader and `librocksdb.so` | Read | **Kept,** because neither is instrumented. The second also hides a race in code that RocksDB calls, such as the merge operator |
+
+## Changes from commit `a0a474ba` to `3e8a462c`
+
+Another reviewer, who had written none of them, read each change of an existing test. No C++ test was run for this review.
+
+| Change | Verdict |
+|---|---|
+| The schedule checker also searches with one write of PostgreSQL paused after its snapshot (`427d6acd`) | **Kept.** It accepts more, but PostgreSQL itself still produces every accepted result, and any scheduler can cause that pause. The order of acknowledged commits still binds, and the new limit of 2,000 orders can only reject |
+| The checker's exemptions, and `40001` at the simulator's `ROLLBACK` | **Stricter.** Each now needs a table lock, a schema change or a new `CHECK`, and the exemption of volatile queries is gone. The remaining one, for undone steps at a kept snapshot, is unchanged in kind |
+| `waiting_cursor_with_writing_condition_starts_late.py` accepts `40001` | **Weaker, and restored** as the expected failure `waiting_cursor_with_writing_condition_gets_conflict.py`. The fetch does get that error, and release 0.4.0 does not. The control no longer accepts it |
+| `salvage_repeats_sequence_value.py` calls `setval` for short sequences | **Kept.** The expected values are the same. The refusal is the [cost of a fix](../bugs/salvage-repeats-value-of-short-sequence.md), and has its own test, as has the backup without a writer |
+| `migration_waits_for_own_ordering_freeze.py` lets three of six migrations take 1 s | **Kept.** It was added in that form, and tolerates a busy machine. The slowest of 24 took 0.1 s. It misses a wait that affects at most half, and was not run on a build with the bug |
+| `retry_loses_during_long_lock_wait.py` shares its code | **Kept.** It has the same 3 s and four attempts, and fails at `57eb3b44` |
+| `dump_of_old_view_has_unknown_option.py` uses `to_json` | **Kept.** The old view is now the regression test `dump_of_old_view_has_needless_option.py` |
+| The polling and waiter scripts, `staggered_copies_revive_aborted_commit.py`, and the scripts that moved to `tests/regressions` | **As strict or stricter.** They have more cases, a shorter timeout, or fewer skipped runs and accepted errors |
+| `intermediate_membership_bypasses_holders.py` waits up to 40 s instead of 10 s for its moves | **Kept.** That is a precondition. The time of the kill and the check of the salvage are unchanged |
+| `FunctionTest` omits the new operators of `regprocedure` | **Kept.** They need a catalog, and `routine_signatures.sql` covers their order |
+| The mutation of W11 has another text | **Kept.** It changes the same condition |

@@ -18,18 +18,21 @@ INSERT_INVOICES = """
     INSERT INTO invoices (document) SELECT repeat('x', %s) FROM generate_series(1, %s)"""
 
 
-def reproduce_bug(options: argparse.Namespace) -> None:
+def check_retries(
+    options: argparse.Namespace, initial_rows: tuple[int, int], block_rows: tuple[int, int]
+) -> None:
+    """initial_rows and block_rows are the bytes of a row and the row count."""
     key = "bigserial" if options.control else "uuid DEFAULT gen_random_uuid()"
     with start_cluster(options, "--writers", 1) as cluster:
         pool = ThreadPoolExecutor(CLIENT_COUNT)
         billing = cluster.open_connection()
         billing.execute(f"CREATE TABLE invoices (id {key} PRIMARY KEY, document text)")
-        billing.execute(INSERT_INVOICES, (200, 50_000))
+        billing.execute(INSERT_INVOICES, initial_rows)
         clients = [cluster.open_connection() for _ in range(CLIENT_COUNT)]
         for _ in range(ATTEMPT_COUNT):
             try:
                 with billing.transaction():
-                    billing.execute(INSERT_INVOICES, (50_000, 400))
+                    billing.execute(INSERT_INVOICES, block_rows)
                     inserts = [
                         pool.submit(client.execute, INSERT_INVOICES, (5, 1)) for client in clients
                     ]
@@ -41,4 +44,9 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         raise BugFound(f"expected a commit, got 40001 in all {ATTEMPT_COUNT} attempts")
 
 
-run_reproduction(reproduce_bug)
+def reproduce_bug(options: argparse.Namespace) -> None:
+    check_retries(options, initial_rows=(200, 50_000), block_rows=(50_000, 400))
+
+
+if __name__ == "__main__":
+    run_reproduction(reproduce_bug)

@@ -60,4 +60,5 @@ def reproduce_bug(options: argparse.Namespace) -> None:
             retry_migration(cluster, isolation, statements)
 
 
-run_reproduction(reproduce_bug)
+if __name__ == "__main__":
+    run_reproduction(reproduce_bug)

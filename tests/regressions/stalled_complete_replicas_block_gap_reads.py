@@ -27,6 +27,15 @@ READ_TIMEOUT_SECONDS = 15
 PARTITION_OPTION = "--partition"
 
 
+def prepare_cluster(cluster: Cluster) -> None:
+    create_rows(cluster)
+    cluster.open_connection().execute("CREATE TABLE scans (image bytea)")
+    cluster.run_cli("cluster", "stop")
+    cluster_file = cluster.data_directory / "cluster.toml"
+    cluster_file.write_text("log_retention_mb = 1\n" + cluster_file.read_text())
+    cluster.start_nodes("--cache-mb", 4)
+
+
 def run_outage(cluster: Cluster, names: list[str]) -> None:
     kill_named_nodes(cluster, *names)
     with cluster.open_connection() as connection:
@@ -50,13 +59,7 @@ def run_outage(cluster: Cluster, names: list[str]) -> None:
 
 def reproduce_bug(options: argparse.Namespace) -> None:
     with start_cluster(options, "--writers", 1, "--segments", 1) as cluster:
-        create_rows(cluster)
-        cluster.open_connection().execute("CREATE TABLE scans (image bytea)")
-        cluster.run_cli("cluster", "stop")
-        cluster_file = cluster.data_directory / "cluster.toml"
-        cluster_file.write_text("log_retention_mb = 1\n" + cluster_file.read_text())
-        cluster.start_nodes("--cache-mb", 4)
-
+        prepare_cluster(cluster)
         run_outage(cluster, ZONE_A)
         run_outage(cluster, ZONE_B)
         if options.control:
@@ -77,4 +80,5 @@ def reproduce_bug(options: argparse.Namespace) -> None:
 USES_PARTITION = PARTITION_OPTION in sys.argv
 if USES_PARTITION:
     sys.argv.remove(PARTITION_OPTION)
-run_reproduction(reproduce_bug)
+if __name__ == "__main__":
+    run_reproduction(reproduce_bug)

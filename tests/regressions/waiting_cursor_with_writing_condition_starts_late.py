@@ -17,7 +17,7 @@ SCHEMA = """
       AS 'INSERT INTO runs VALUES (id) RETURNING true'"""
 
 
-def reproduce_bug(options: argparse.Namespace) -> None:
+def check_cursor(options: argparse.Namespace, accepts_conflict: bool) -> None:
     with start_cluster(options, "--writers", 1) as cluster:
         worker, rival = (
             cluster.open_connection(options="-c quorate.on_conflict=wait") for _ in range(2))
@@ -33,7 +33,9 @@ def reproduce_bug(options: argparse.Namespace) -> None:
         expected_count = 1
         try:
             row_count = worker.execute("FETCH ALL batch").rowcount
-        except errors.SerializationFailure:
+        except errors.SerializationFailure as error:
+            if not accepts_conflict:
+                raise BugFound(f"expected 1 row, got 40001: {error.diag.message_primary}") from None
             worker.execute(f"ROLLBACK; {declaration}")
             expected_count = 2
             row_count = worker.execute("FETCH ALL batch").rowcount
@@ -44,4 +46,9 @@ def reproduce_bug(options: argparse.Namespace) -> None:
                 f"expected {expected_count} rows and runs, got {row_count} and {run_count}")
 
 
-run_reproduction(reproduce_bug)
+def reproduce_bug(options: argparse.Namespace) -> None:
+    check_cursor(options, accepts_conflict=not options.control)
+
+
+if __name__ == "__main__":
+    run_reproduction(reproduce_bug)
