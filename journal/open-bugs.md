@@ -18,6 +18,7 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `selected_field_ignores_column_collation.py`
 - `concatenated_domain_array_keeps_literal.py`
 - `pooled_iso_client_inherits_date_order.py`, `pooled_startup_mdy_counts_as_choice.py`
+- `losing_row_lock_holder_moves_sequence_back.py`
 - `computed_sequence_block_overlaps_other_range.py`
 - `log_catch_up_uses_disk_reserve.py`
 - `simultaneous_serial_inserts_stall_with_small_cache.py`

@@ -267,22 +267,29 @@ void SequenceCache::record_unconfirmed_value(const SequenceSchema& sequence, Sta
   }
 }
 
-// A value before the transaction's own setval cannot be replaced. So its repetition as a default
-// fails if another session's setval has followed, whose transaction can have stored the same value.
+// A setval that has taken effect is not applied again, and the values before it cannot be replaced.
+// So if another session's setval has followed it, the repetition of a default fails, whose value
+// that session can have stored. That of a setval to position fails if the counter is now behind it.
 Result<void> SequenceCache::confirm_pending_assignment(CounterLog& log,
                                                        const SequenceSchema& sequence,
                                                        const SequenceParameters& parameters,
-                                                       std::uint64_t schema_version) {
+                                                       std::uint64_t schema_version,
+                                                       std::optional<SequencePosition> position) {
   CounterLog::Origin* const origin = log.find_pending_assignment_origin();
   if (origin == nullptr || origin->schema_version >= schema_version) return {};
-  if (TRY(read_counter(*TRY(context_.independent_runner->begin({})), parameters)).generation >
-      origin->generation) {
-    return make_error(ErrorCode::kSerializationFailure,
-                      R"(could not serialize access due to a concurrent setval of sequence "{}")",
-                      sequence.name);
+  const SequenceCounter counter =
+      TRY(read_counter(*TRY(context_.independent_runner->begin({})), parameters));
+  if (counter.generation <= origin->generation) {
+    origin->schema_version = schema_version;
+    return {};
   }
-  origin->schema_version = schema_version;
-  return {};
+  if (position && !moves_counter_backward(parameters, {position->last_value, position->is_called},
+                                          {counter.last_value, counter.is_called})) {
+    return {};
+  }
+  return make_error(ErrorCode::kSerializationFailure,
+                    R"(could not serialize access due to a concurrent setval of sequence "{}")",
+                    sequence.name);
 }
 
 // Discards the values of earlier executions if another session's setval has followed them. The
@@ -334,9 +341,11 @@ Result<void> SequenceCache::set_position(const SequenceSchema& sequence,
     if (position.is_called) state.current_value = position.last_value;
     return {};
   }
-  const SequenceParameters parameters =
-      TRY(resolve_parameters(sequence, *TRY(get_newest_catalog())));
-  if (!TRY(get_log(sequence, parameters).repeat_assignment(position))) {
+  const VersionedCatalog& newest = *TRY(get_newest_catalog());
+  const SequenceParameters parameters = TRY(resolve_parameters(sequence, newest));
+  CounterLog& log = get_log(sequence, parameters);
+  TRY(confirm_pending_assignment(log, sequence, parameters, newest.schema_version, position));
+  if (!TRY(log.repeat_assignment(position))) {
     // No rollback undoes the assignment, so position must not come from undecided or stale rows.
     if (context_.row_waiter != nullptr) TRY(context_.row_waiter->prepare_side_effect());
     if (context_.transaction_state.execution.has_read_tables || context_.used_trees.has_reads()) {

@@ -170,7 +170,8 @@ class SequenceCache {
                                                 const VersionedCatalog& newest);
   Result<void> confirm_pending_assignment(CounterLog& log, const SequenceSchema& sequence,
                                           const SequenceParameters& parameters,
-                                          std::uint64_t schema_version);
+                                          std::uint64_t schema_version,
+                                          std::optional<SequencePosition> position = {});
   Result<void> confirm_logged_values(CounterLog& log, const SequenceParameters& parameters,
                                      std::uint64_t schema_version);
   Result<void> preserve_order(CounterLog& log, const SequenceParameters& parameters,

@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <algorithm>
+
 #include "base/probe.h"
 #include "btree/range_comparison.h"
 #include "btree/search.h"
@@ -10,11 +12,16 @@
 #include "txn/contention/bulk_turns.h"
 #include "txn/internal_trees.h"
 #include "txn/waiting/protected_reads.h"
+#include "writer/schema_tracker.h"
 
 namespace quorate {
 namespace {
 
 using enum KeyRead::LeafConflict;
+
+// The SQL layer's kSequenceTree. Each setval marks a schema change of it.
+constexpr TreeId kSequenceCounterTree = get_system_tree(1);
+static_assert(std::ranges::count(kDefinitionNeutralTrees, kSequenceCounterTree) == 1);
 
 constexpr std::size_t kMaxReportedLeafCount = 32;
 // Scanning a leaf takes about as long as this many reads or writes of one key.
@@ -127,8 +134,13 @@ Result<void> RowPlacer::place_rows(PageTransaction& target) {
 Result<void> RowPlacer::check_reads(PageTransaction& target, bool requires_same_reads) {
   const std::span<const KeyRead> reads = transaction_.get_reads();
   const bool is_replayed = transaction_.get_options().is_replayed;
+  // A rival that has only locked a row can have called setval and stored the sequence values of
+  // this transaction as explicit keys. Only a re-execution replaces those values.
+  const bool checks_leaves =
+      !is_replayed || writer_.get_reader().has_tree_changed_since(
+                          kSequenceCounterTree, transaction_.get_schema_version());
   for (const KeyRead& read : reads) {
-    if (is_replayed || read.on_leaf_conflict != kFail) continue;
+    if (!checks_leaves || read.on_leaf_conflict != kFail) continue;
     TRY(target.check_for_interrupt());
     TRY(check_leaves(read, target.get_view()));
   }

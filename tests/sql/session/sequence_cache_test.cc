@@ -748,6 +748,18 @@ TEST_F(SequenceCacheTest, ReexecutionFailsIfItsSetvalDiffers) {
   }
 }
 
+TEST_F(SequenceCacheTest, ReexecutionFailsOnlyIfARivalHasMovedBehindItsSetval) {
+  session_.run_statements("CREATE TABLE tally AS SELECT 0 AS total");
+  for (const auto& [arguments, is_behind] :
+       {std::pair("99", true), {"100, false", true}, {"100", false}, {"101", false}}) {
+    SCOPED_TRACE(arguments);
+    const std::string rival = fmt::format("UPDATE tally SET total = setval('ids', {})", arguments);
+    run_before_commit([&] { peer_.run_statements(rival); }, 1);
+    EXPECT_THAT(session_.execute_query("UPDATE tally SET total = -setval('ids', 100)"),
+                has_responses(is_behind ? "ERROR 40001" : "UPDATE 1"));
+  }
+}
+
 TEST_F(SequenceCacheTest, OpenTransactionFollowsTheNewestDefinition) {
   // After 3 values the session has no cached value left, and after 4 it has 3.
   for (const int used_count : {3, 4}) {
