@@ -19,6 +19,7 @@ Only the written arguments count, before their conversion. A result column has a
 ## Cost
 
 None. A field that is selected from a value, as in `(r).code`, and the columns of a routine with several outputs still have the default collation.
+An argument of the type `name` always selects `C`, also after an explicit cast or from a local variable, where PostgreSQL can have the default.
 
 ## Test
 

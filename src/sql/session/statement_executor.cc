@@ -395,6 +395,8 @@ Result<CommandTag> StatementExecutor::start_query(
   const StatementKind kind = cached_plan->kind;
   const Plan& plan = *cached_plan->plan;
   TRY(check_plan_privileges(context_, plan));
+  // Changes parameters in place, unless they are the arguments of EXECUTE.
+  TRY(portal.convert_parameters(*cached_plan));
   if (plan.is_writing) {
     if (context_.settings.is_read_only()) TRY(context_.check_writable(get_command_name(plan)));
     if (plan.is_modifying) TRY(portals_.buffer_running_portals());

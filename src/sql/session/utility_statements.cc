@@ -451,6 +451,7 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::DeclareCursor& 
       TRY(portals_.create_portal(statement.name, portal.statement));
   cursor->creation_time = context_.evaluation.statement_timestamp;
   cursor->parameters = portal.parameters;
+  cursor->parameter_catalog = portal.parameter_catalog;
   if (!TRY(try_defer_portal(*cursor, /*may_change_columns=*/true))) {
     cursor->starts_before_fetch = true;
     cursor->tag = TRY(start_query(cursor->statement, cursor->parameters, *cursor));
