@@ -77,6 +77,8 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 
 ## From reading the code
 
+- A transaction that adds a constraint, drops it and then drops its column can discard a concurrent value that violates it.
+- Under `READ COMMITTED`, `ALTER VIEW ... OWNER TO` fails no reader of the view, and `LOCK TABLE ONLY` of a partitioned table no insert that names a partition.
 - With 9,000 sessions that read old snapshots at once, half got `57P03` on a healthy cluster. That was seen once.
 - A restart of a sequence misses an open insert of a value that its client had fetched before, unless a default, trigger or lock ties the table to it.
 - The bodies of temporary functions count towards no memory limit, nor does the sum of all sessions' prepared statements.

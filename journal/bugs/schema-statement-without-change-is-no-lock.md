@@ -30,7 +30,8 @@ On the same connection, that took up to 7 attempts. Migrations without a backfil
 
 ## Not covered
 
-From reading the code: locks of sequences and views that stay unchanged, and a lock that no use of a table follows. The latter shows only in that its commit precedes that of an open user.
+`ALTER SEQUENCE` still passes an open `nextval` ([known issue](../../README.md#wrong-answers)). No fix was built: a guard for each sequence would add a validated page to each commit that uses one.
+From reading the code: locks of views that stay unchanged, and a lock that no use of a table follows. The latter shows only in that its commit precedes that of an open user.
 
 ## Test
 
