@@ -16,7 +16,7 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `second_schema_change_misses_violation.py`
 - `alter_sequence_passes_open_nextval.py`
 - `read_committed_readers_see_opposite_orders.py`
-- `selected_field_ignores_column_collation.py`
+- `selected_field_ignores_column_collation.py`, `cast_to_name_selects_c_collation.py`
 - `concatenated_domain_array_keeps_literal.py`
 - `pooled_iso_client_inherits_date_order.py`, `pooled_startup_mdy_counts_as_choice.py`
 - `losing_row_lock_holder_moves_sequence_back.py`

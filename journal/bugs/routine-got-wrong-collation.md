@@ -23,4 +23,4 @@ An argument of the type `name` always selects `C`, also after an explicit cast o
 
 ## Test
 
-The script and `record_variable_ignores_column_collation.py`, in `tests/regressions`, and `tests/sql/scripts/routine_collations.sql`. The remainder is the expected failure `selected_field_ignores_column_collation.py`.
+The script and `record_variable_ignores_column_collation.py`, in `tests/regressions`, and `tests/sql/scripts/routine_collations.sql`. The remainder has the expected failures `selected_field_ignores_column_collation.py` and `cast_to_name_selects_c_collation.py`.
