@@ -22,11 +22,12 @@ A fence exempts its commit from earlier fences, so repetitions of one migration 
 |---|---|
 | Storing the unchanged table again | Of application instances that start at once, all but one would get `40001`, also without any query |
 | Freezing for each late retry at once | A freeze fails the holder of the previous one. Five instances beside updates needed up to 21 attempts. Now a retry waits for that freeze, and they needed up to 5 |
+| Freezing only the locked tables that were scanned without a key | An independent model tester starved a migration that searched by an index, or read another table (`repeated_migration_with_query_starves.py`) |
 
 ## Cost
 
-A repeated migration that also uses a table is a schema change: it waits for every writer and fails the open users of its tables. Its backfill loses to a concurrent write, and commits by a retry.
-On the same connection, that took up to 7 attempts. Migrations without a backfill, and one-shot ones, committed at once.
+A repeated migration that also uses a table is a schema change: it waits for every writer and fails the open users of its tables. Its backfill or query loses to a concurrent write, and commits by a retry.
+On the same connection, that took up to 7 attempts. A late retry freezes each table that it has read. Migrations that read no busy table, and one-shot ones, committed at once.
 
 ## Not covered
 

@@ -129,14 +129,15 @@ void TableFreezer::record_table_locks() {
 }
 
 void TableFreezer::record_implicit_locks() {
-  for (const auto& [id, lock] : context_.used_trees.get_implicit_locks()) {
-    const auto* table =
-        context_.transaction_state.execution.snapshot_catalog->find_object<TableSchema>(id);
-    if (table == nullptr || !context_.used_trees.has_scanned(*table)) continue;
-    TableFreezes& freezes = context_.freezes;
-    (is_too_large_to_lock(*table).value_or(false) ? freezes.required_table_ids
-                                                  : freezes.locked_table_ids)
-        .insert(id);
+  const UsedTrees& uses = context_.used_trees;
+  if (uses.get_implicit_locks().empty()) return;
+  const Catalog& catalog = context_.transaction_state.execution.snapshot_catalog->get_shared_part();
+  TableFreezes& freezes = context_.freezes;
+  for (const TableSchema* table : catalog.list_objects<TableSchema>()) {
+    if (!uses.has_read(*table)) continue;
+    const bool is_required =
+        uses.has_scanned(*table) && is_too_large_to_lock(*table).value_or(false);
+    (is_required ? freezes.required_table_ids : freezes.locked_table_ids).insert(table->id);
     freezes.is_repetition = true;
   }
 }
