@@ -30,6 +30,7 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `large_copy_with_random_keys_blocks_inserts.py`
 - `random_keys_starve_in_large_table.py`, `named_shared_lock_fails_writer_of_leaf.py`, `notification_split_fails_waiting_transaction.py`
 - `unrelated_insert_fails_cursor_with_routine.py`, `waiting_cursor_with_writing_condition_gets_conflict.py`
+- `added_column_breaks_overloaded_row_conversion.py`
 - `retry_loses_while_waiting_for_changing_key.py`
 - `nowait_of_changed_rows_starves.py`, `new_job_fails_protected_search.py`, `queue_workers_stall_on_shared_counter.py`
 - `large_update_blocks_short_writes.py`
