@@ -1,4 +1,4 @@
-"""ADD COLUMN on a detached partition makes its inserts fail with 42883, if a function is overloaded.
+"""ADD COLUMN on a detached partition fails its inserts with 42883, if a function is overloaded.
 
 A trigger condition passes NEW to get_kind(scans). The columns of regions are a prefix of those of
 scans, so both overloads then omit fields, and neither is chosen. PostgreSQL keeps the function.
