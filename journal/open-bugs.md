@@ -18,10 +18,13 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `read_committed_readers_see_opposite_orders.py`
 - `selected_field_ignores_column_collation.py`, `cast_to_name_selects_c_collation.py`
 - `concatenated_domain_array_keeps_literal.py`
+- `feed_alternates_definitions_after_plain_rename.py`
+- `on_conflict_matches_index_by_legacy_rules.py`
 - `pooled_iso_client_inherits_date_order.py`, `pooled_startup_mdy_counts_as_choice.py`
 - `losing_row_lock_holder_moves_sequence_back.py`
 - `computed_sequence_block_overlaps_other_range.py`
 - `log_catch_up_uses_disk_reserve.py`
+- `polling_with_two_calls_never_ends.py`
 - `simultaneous_serial_inserts_stall_with_small_cache.py`
 - `reads_fail_after_alternating_gaps.py`
 - `polling_with_changing_parameter_never_ends.py`
@@ -32,6 +35,9 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `unrelated_insert_fails_cursor_with_routine.py`, `waiting_cursor_with_writing_condition_gets_conflict.py`
 - `added_column_breaks_overloaded_row_conversion.py`
 - `retry_loses_while_waiting_for_changing_key.py`
+- `unrelated_table_fails_read_only_cursor.py`, `schema_change_fails_waiting_cursor_declaration.py`
+- `tight_polling_loop_gets_conflict.py`
+- `postgres_dump_casts_more_literals.py`
 - `nowait_of_changed_rows_starves.py`, `new_job_fails_protected_search.py`, `queue_workers_stall_on_shared_counter.py`
 - `large_update_blocks_short_writes.py`
 - `table_lock_holder_gets_needless_conflict.py`

@@ -64,7 +64,6 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 - `DISCARD SEQUENCES` seems to make a one-shot transaction interactive.
 - With all disks at 0.7 s per write, a restarted writer commits nothing for 30 s. Bulk loads over a shared link of 300 Mbit/s end epochs.
 - With waiting, a bulk insert with deferred keys takes three times as long as in 0.4.0. A fetch or `COPY TO` whose volatile function reads a changed row gets `40001`.
-- Beside a schema change without a change record, the feed can send a write with the new definition before one with the old.
 - With waiting, a one-shot `UPDATE` skips values of a `CYCLE` sequence. Senders of notifications that take 1.2 s run serially.
 - Of two concurrent `force-restart` commands, one can wait 60 s. `cluster verify` took over 100 s on 4,096 nearly empty segments.
 - A `READ COMMITTED` client that retries, and meanwhile waits for its own write on another connection, stalled for over a minute. Its idle time seems to double each reservation.

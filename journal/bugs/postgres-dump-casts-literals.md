@@ -20,7 +20,8 @@ While a dump is loaded, the first cast becomes one to the base type. The second 
 ## Cost
 
 The domain's constraints are not checked for that literal, as without the cast. A row cast that selects an overload, and a cast
-of a single value to a domain with a type modifier, are still refused.
+of a single value to a domain with a type modifier, are still refused. So is a row cast of `NULL`, or in a view or a trigger condition:
+`tests/known_issues/postgres_dump_casts_more_literals.py`.
 
 ## Test
 

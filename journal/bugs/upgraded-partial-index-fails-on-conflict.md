@@ -19,6 +19,7 @@ An index with expressions is also an arbiter if it matches the target as syntax 
 ## Cost
 
 The target is bound once more for each such unique index that does not match. A query still does not use that index until it is created again.
+An index does not store the release that created it, so a new one with that predicate matches too: `tests/known_issues/on_conflict_matches_index_by_legacy_rules.py`.
 
 ## Test
 

@@ -20,7 +20,8 @@ A `DECLARE` or Bind that leaves rows to its fetches is repeated at a current sna
 
 ## Cost
 
-One more execution of that start. It gets `40001` if a schema change keeps the transaction at its snapshot.
+One more execution of that start. It gets `40001` if a schema change keeps the transaction at its snapshot:
+`tests/known_issues/schema_change_fails_waiting_cursor_declaration.py`.
 
 ## Test
 

@@ -63,7 +63,6 @@ Result<void> RetryLock::acquire_request(TransactionRunner& runner, LockOwner own
   if (options.lock_timeout == Duration::zero() || options.lock_timeout > timeout) {
     options.lock_timeout = timeout;
   }
-  timer_target_.reset();
   for (const auto& [name, mode] : keys_) {
     LockRequest request{name, mode, owner};
     if (Result<bool> result = manager_.acquire_lock(runner, request, options); !result) {
@@ -75,11 +74,12 @@ Result<void> RetryLock::acquire_request(TransactionRunner& runner, LockOwner own
     requests_.push_back(request);
     owner = request.owner;
     options.has_other_requests = true;
+    // The timer also runs during the wait for the next key.
+    timer_target_ = std::make_shared<RetryLock*>(this);
+    loop_.schedule(kUnusedRequestTimeout, [target = std::weak_ptr(timer_target_)] {
+      if (const std::shared_ptr<RetryLock*> lock = target.lock()) (*lock)->release_in_background();
+    });
   }
-  timer_target_ = std::make_shared<RetryLock*>(this);
-  loop_.schedule(kUnusedRequestTimeout, [target = std::weak_ptr(timer_target_)] {
-    if (const std::shared_ptr<RetryLock*> lock = target.lock()) (*lock)->release_in_background();
-  });
   return {};
 }
 

@@ -61,8 +61,11 @@ Result<CursorSet::FetchResult> CursorSet::move_cursor(SessionContext& context, V
       TRY(locks->check_unchanged(context, index));
     }
   }
+  const bool is_on_row = position != 0 && position != end;
+  // A polling loop can open a cursor and fetch its first row in each iteration.
+  if (is_on_row && state.position != 0 && position != state.position)
+    context.nested->record_progress();
   state.position = position;
-  const bool is_on_row = state.position != 0 && state.position != end;
   FetchResult result{.row_count = is_on_row ? 1U : 0U, .columns = state.rows->columns};
   // These two count the rows that they pass.
   if ((direction == kForward || direction == kBackward) && state.position != origin)

@@ -254,9 +254,17 @@ class Interpreter {
     PendingJump jump = nullptr;
     std::size_t count = 0;
     const bool is_bounded = !std::holds_alternative<WhileCondition>(loop.source);
+    const absl::Cleanup restore_hash = [this, outer_hash = sql_.exchange_condition_hash(0)] {
+      sql_.exchange_condition_hash(outer_hash);
+    };
+    std::size_t previous_hash = 0;
     while (jump == nullptr && TRY(begin_iteration(count))) {
       ++count;
-      if (is_bounded) context_.nested->record_progress();
+      // The conditions of a loop with a counter read other values in each iteration. The first
+      // hash covers no body, so only the third is comparable with its predecessor.
+      const std::size_t hash = sql_.exchange_condition_hash(0);
+      const bool has_new_inputs = std::exchange(previous_hash, hash) != hash && count > 2;
+      if (is_bounded || has_new_inputs) context_.nested->record_progress();
       jump = TRY(execute_statements(loop.body));
       const bool is_target = jump != nullptr && jump->kind != Jump::Kind::kReturn &&
                              (jump->label.empty() || jump->label == loop.label);

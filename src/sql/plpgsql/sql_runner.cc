@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/hash/hash.h>
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
@@ -155,6 +156,10 @@ Result<Value> SqlRunner::evaluate_as(const Sql& expression, TypeId type) {
 
 Result<bool> SqlRunner::evaluate_condition(const Sql& expression) {
   const Value value = TRY(evaluate_as(expression, TypeId::kBool));
+  for (const Value& parameter : frame_.parameters) {
+    if (parameter.is_integer())
+      condition_hash_ = absl::HashOf(condition_hash_, parameter.get_integer());
+  }
   return !value.is_null() && value.get_bool();
 }
 

@@ -49,6 +49,10 @@ class SqlRunner {
   Result<Value> evaluate_as(const Sql& expression, TypeId type);
   // NULL counts as false.
   Result<bool> evaluate_condition(const Sql& expression);
+  // Replaces the hash of the integer variables that evaluate_condition has read, and returns it.
+  std::size_t exchange_condition_hash(std::size_t hash) {
+    return std::exchange(condition_hash_, hash);
+  }
   // Returns the text format, or nullopt for NULL.
   Result<std::optional<std::string>> evaluate_text(const Sql& expression);
 
@@ -79,6 +83,7 @@ class SqlRunner {
   // Holds the parameters of the current statement.
   executor::ExpressionFrame frame_;
   Columns last_columns_;
+  std::size_t condition_hash_ = 0;
 };
 
 }  // namespace quorate::plpgsql

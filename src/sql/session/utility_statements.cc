@@ -107,6 +107,9 @@ bool calls_routine(const plan::Expression& root) {
 }
 
 bool may_check_rows(const ast::DdlStatement& statement) {
+  // A new partition checks the rows of the default partition.
+  if (const auto* creation = std::get_if<ast::CreateTable>(&statement.body))
+    return creation->partition_of.has_value();
   return std::holds_alternative<ast::AlterTable>(statement.body) ||
          std::holds_alternative<ast::CreateIndex>(statement.body) ||
          std::holds_alternative<ast::AttachPartition>(statement.body);

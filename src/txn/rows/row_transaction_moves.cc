@@ -73,7 +73,8 @@ bool RowTransaction::has_unconfirmed_reads() {
 Result<void> RowTransaction::confirm_tail_reads() {
   if (!tail_point_ || !has_unconfirmed_reads()) return {};
   TRY(fiber_.wait_for_round(tail_point_->round));
-  last_confirmation_time_ = services_.writer.get_context().get_time();
+  // An overflow of reads_ does not report is_stale_, so it must not postpone confirm_statement.
+  if (!is_stale_) last_confirmation_time_ = services_.writer.get_context().get_time();
   if (pages_->get_view().get_snapshot().includes(tail_point_->get_snapshot())) {
     tail_point_.reset();
     first_unconfirmed_read_.reset();
