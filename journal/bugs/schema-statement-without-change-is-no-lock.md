@@ -17,17 +17,18 @@ Only a catalog write marked the trees of a table and started the validation of r
 
 `record_implicit_locks` lists the tables that PostgreSQL locks in `SHARE` mode or above, and starts the validation. If a later statement uses a table, the commit or rollback fences them, as for `LOCK TABLE`.
 A fence exempts its commit from earlier fences, so repetitions of one migration do not fail each other. One that used the table before its lock locks `kTableLockFenceTree` instead, and loses to them.
+A holder that writes validates the guard tree of the table, so that a schema change fails it (`implicit_lock_holder_survives_schema_change.py`, by another model tester).
 
 | Rejected | Objection |
 |---|---|
 | Storing the unchanged table again | Of application instances that start at once, all but one would get `40001`, also without any query |
 | Freezing for each late retry at once | A freeze fails the holder of the previous one. Five instances beside updates needed up to 21 attempts. Now a retry waits for that freeze, and they needed up to 5 |
-| Freezing only the locked tables that were scanned without a key | An independent model tester starved a migration that searched by an index, or read another table (`repeated_migration_with_query_starves.py`) |
+| Freezing only the locked tables that were scanned without a key | An independent model tester starved a migration that searched by an index, read another table (`repeated_migration_with_query_starves.py`) or inserted a row (`repeated_migration_with_insert_starves.py`) |
 
 ## Cost
 
 A repeated migration that also uses a table is a schema change: it waits for every writer and fails the open users of its tables. Its backfill or query loses to a concurrent write, and commits by a retry.
-On the same connection, that took up to 7 attempts. A late retry freezes each table that it has read. Migrations that read no busy table, and one-shot ones, committed at once.
+On the same connection, that took up to 7 attempts. A late retry freezes each table that it has read or written. Migrations that use no busy table, and one-shot ones, committed at once.
 
 ## Not covered
 

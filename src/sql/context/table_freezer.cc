@@ -134,7 +134,7 @@ void TableFreezer::record_implicit_locks() {
   const Catalog& catalog = context_.transaction_state.execution.snapshot_catalog->get_shared_part();
   TableFreezes& freezes = context_.freezes;
   for (const TableSchema* table : catalog.list_objects<TableSchema>()) {
-    if (!uses.has_read(*table)) continue;
+    if (!uses.has_read(*table) && !uses.has_written(*table)) continue;
     const bool is_required =
         uses.has_scanned(*table) && is_too_large_to_lock(*table).value_or(false);
     (is_required ? freezes.required_table_ids : freezes.locked_table_ids).insert(table->id);

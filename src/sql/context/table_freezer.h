@@ -49,7 +49,7 @@ class TableFreezer {
   void record_statement_failure();
   // Call when a schema change has lost. Its late retry then freezes the tables of LOCK TABLE.
   void record_table_locks();
-  // If the transaction has an implicit lock and loses, its retry freezes the tables that it read.
+  // If the transaction has an implicit lock and loses, its retry freezes the tables that it used.
   void record_implicit_locks();
   // Call once the transaction has committed or was discarded. Further calls do nothing.
   void end_transaction();

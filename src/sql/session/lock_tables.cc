@@ -220,6 +220,9 @@ Result<void> fence_implicit_locks(const SessionContext& context, Transaction& tr
   bool follows_use = !execution.is_shared_by_locked_table.empty();
   for (const auto& [id, lock] : context.used_trees.get_implicit_locks()) {
     const auto* old_table = execution.snapshot_catalog->find_object<TableSchema>(id);
+    // A schema change of the table fails the holder. A catalog write conflicts with it anyway.
+    if (has_writes && !context.has_changed_shared_catalog())
+      TRY(transaction.contains(get_table_guard_tree(id), "", ReadMode::kValidated));
     if (!lock.precedes_query || old_table == nullptr) continue;
     // A committed change of the definition marks the trees itself.
     const auto* table = context.catalog->find_object<TableSchema>(id);

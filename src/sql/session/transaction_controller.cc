@@ -859,7 +859,7 @@ Result<void> TransactionController::prepare_commit() {
   if (state_.execution.has_writing_statement) TRY(validate_described_relations(context_));
   TRY(context_.sequences.get_replaced_counters().prepare_commit());
   TRY(exclude_open_writes(context_));
-  if (context_.used_trees.has_query_under_lock()) {
+  if (!context_.used_trees.get_implicit_locks().empty()) {
     TRY(fence_implicit_locks(context_, *context_.transaction, /*is_rollback=*/false));
     if (!context_.has_changed_shared_catalog()) context_.freezer.record_implicit_locks();
   }
