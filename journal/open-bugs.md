@@ -30,6 +30,7 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `polling_with_changing_parameter_never_ends.py`
 - `discarded_disk_excludes_nodes.py`
 - `salvage_cannot_combine_memberships.py`
+- `advisory_lock_after_write_stalls_retries.py`
 - `large_copy_with_random_keys_blocks_inserts.py`
 - `random_keys_starve_in_large_table.py`, `named_shared_lock_fails_writer_of_leaf.py`, `notification_split_fails_waiting_transaction.py`
 - `unrelated_insert_fails_cursor_with_routine.py`, `waiting_cursor_with_writing_condition_gets_conflict.py`

@@ -24,6 +24,7 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 
 ## Seen, without a script
 
+- A migration that changes the schema and inserts into a busy table lost 20 of 20 attempts on new connections.
 | Area | Observation |
 |---|---|
 | Clients | A writer once lost all its connections without exiting. |

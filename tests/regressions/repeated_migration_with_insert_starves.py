@@ -61,7 +61,7 @@ def reproduce_bug(options: argparse.Namespace) -> None:
                 has_ended.set()
             inserts.result()
         if failures:
-            raise BugFound(f"expected a commit, got 40001 in {ATTEMPT_COUNT} attempts of {failures}")
+            raise BugFound(f"expected a commit, got {ATTEMPT_COUNT} times 40001 for {failures}")
 
 
 run_reproduction(reproduce_bug)
