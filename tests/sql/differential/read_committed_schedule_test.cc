@@ -28,9 +28,11 @@ class ReadCommittedScheduleTest : public LaggingSessionFixture,
       const ScheduleStep& step = schedule.begin_step(index);
       std::optional<TestSession>& session = sessions_.at(index);
       const bool disconnects = step.disconnects;
-      if (!schedule.end_step(
-              index, disconnects ? Transcript{"ROLLBACK"} : session->execute_query(step.sql)) ||
-          disconnects) {
+      // A write suspends its fiber until the freeze of another session's retry expires.
+      const auto execute_step = [&] { return session->execute_query(step.sql); };
+      const Transcript result =
+          disconnects ? Transcript{"ROLLBACK"} : loop_.run_on_fiber(execute_step);
+      if (!schedule.end_step(index, result) || disconnects) {
         session.reset();
         // The locks of a closed session are released in the background.
         loop_.run_until_idle();
