@@ -24,7 +24,6 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 
 ## Seen, without a script
 
-- A migration that changes the schema and inserts into a busy table lost 20 of 20 attempts on new connections.
 | Area | Observation |
 |---|---|
 | Clients | A writer once lost all its connections without exiting. |
@@ -74,6 +73,18 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 - PostgreSQL rejects the dump of an identity sequence whose bounds or position exceed the type of its column.
 - With two publications of different partition roots, a `TRUNCATE` of a middle table was once sent where PostgreSQL sends nothing.
 - With 2,000 partitions, `pg_dump -s` took 15 s and `TRUNCATE` 5 s on a busy machine.
+- A migration that changes the schema and inserts into a busy table lost 20 of 20 attempts on new connections.
+- `CREATE OR REPLACE VIEW` accepts a change of a column's collation that PostgreSQL rejects.
+- A writer with a link delay of 600 to 950 ms kept other writers' schema changes or waiting sessions from succeeding for 8 to 11 s.
+- A `COPY` of 60 million escapes once ended the writer's epoch. `LineReader::find_line_end` does not yield.
+- `RENAME` or `DETACH` gets `55006` with pending deferred triggers.
+- `greatest` compares `regproc` values by name.
+- An index on a cast of `float8` to `text` gets `42P17`.
+- `information_schema.tables` lists tables on which the role has no privilege.
+- Two fuzzer runs left orphans, with `BEFORE` triggers that can override a foreign key's action. They were not replayed on PostgreSQL.
+- With 19,500 table versions of 0.4.0, a lagging consumer's poll of its slot takes 1.6 s.
+- After a salvage, `setval(s, greatest(last_value, max(id)))` exhausts a short sequence.
+- The default of a parameter accepts a `regproc` that does not exist.
 
 ## From reading the code
 
@@ -117,6 +128,7 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 
 ## Tests
 
+- No test fills the disk of a writer's temporary files.
 - The simulator never exercises a foreign forced restart.
 - With the settings of `reads_fail_while_all_replicas_catch_up.py`, the second zone had no gap after missing 40 to 70 MB, so that script may miss its trigger. `stalled_complete_replicas_block_gap_reads.py` checks that both zones have one.
 - No seed reaches the spare sequence ranges, because their thresholds are not drawn.
