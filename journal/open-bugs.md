@@ -35,6 +35,7 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `random_keys_starve_in_large_table.py`, `named_shared_lock_fails_writer_of_leaf.py`, `notification_split_fails_waiting_transaction.py`
 - `unrelated_insert_fails_cursor_with_routine.py`, `waiting_cursor_with_writing_condition_gets_conflict.py`
 - `added_column_breaks_overloaded_row_conversion.py`
+- `type_change_fails_unrelated_record_field.py`
 - `retry_loses_while_waiting_for_changing_key.py`
 - `unrelated_table_fails_read_only_cursor.py`, `schema_change_fails_waiting_cursor_declaration.py`
 - `tight_polling_loop_gets_conflict.py`

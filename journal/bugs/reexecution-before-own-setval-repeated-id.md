@@ -18,7 +18,7 @@ The log has the generation that its last `setval` wrote. A column default fails 
 
 ## Cost
 
-Such a re-execution reads the counter once. An explicit `nextval` is not checked, so that `setval(s, nextval(s) + n)` gets no new conflict.
+Such a re-execution reads the counter once. An explicit `nextval` is not checked [in the statement of a `setval`](reexecution-repeated-explicit-nextval.md), so that `setval(s, nextval(s) + n)` gets no new conflict.
 
 ## Test
 

@@ -15,7 +15,7 @@ A re-execution or replay does not apply a logged `setval` again, and compared on
 ## Fix
 
 `confirm_pending_assignment` also runs for a repeated `setval`. It fails with `40001` if the counter has a later generation and is behind the position.
-A second application could give out values twice. A rival's `setval` beyond the position, such as the reservation of the next block, is no conflict.
+A second application could give out values twice. A rival's `setval` beyond the position is no conflict for [the reservation of a block](reexecution-kept-range-of-overwritten-setval.md).
 
 ## Cost
 

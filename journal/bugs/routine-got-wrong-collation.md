@@ -19,7 +19,8 @@ Only the written arguments count, before their conversion. A result column has a
 ## Cost
 
 None. A field that is selected from a value, as in `(r).code`, and the columns of a routine with several outputs still have the default collation.
-An argument of the type `name` always selects `C`, also after an explicit cast or from a local variable, where PostgreSQL can have the default.
+An argument that is a cast from a string has the collation of that string (`cast_argument_selects_c_collation.py`). Any other of the type `name` selects `C`, also from a local variable, where PostgreSQL can have the default.
+So does a cast to `name` for a built-in function, as in 0.4.0: a change would invalidate the stored keys of an index on such an expression.
 
 ## Test
 

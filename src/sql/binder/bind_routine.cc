@@ -370,12 +370,25 @@ std::vector<RecordField> list_output_fields(const RoutineSchema& routine, const 
   return fields;
 }
 
+// A cast from a string keeps the collation of its operand, also if its result has the type name.
+plan::Collation derive_argument_collation(const Expression& argument) {
+  const plan::Collation collation = derive_collation(argument);
+  const auto* call = argument.get_if<plan::FunctionCall>();
+  if (collation != plan::Collation::kC || call == nullptr || !call->name.empty() ||
+      argument.operands.size() != 1 ||
+      get_type_info(argument.operands.front().type.id).category != TypeCategory::kString) {
+    return collation;
+  }
+  return derive_argument_collation(argument.operands.front());
+}
+
 // As in PostgreSQL, only the written arguments count, with their collations before the conversion.
 // An untyped literal has that of its parameter.
 plan::Collation derive_call_collation(const Candidate& candidate,
                                       std::span<const Expression> arguments) {
-  plan::Collation collation = derive_collation(arguments);
+  plan::Collation collation = plan::Collation::kDefault;
   for (std::size_t index = 0; index < arguments.size(); ++index) {
+    collation = std::max(collation, derive_argument_collation(arguments[index]));
     const Type type = candidate.routine->parameters[candidate.parameter_indexes[index]].type;
     if (arguments[index].type.id == TypeId::kUnknown && get_scalar_type(type.id) == TypeId::kName)
       collation = std::max(collation, plan::Collation::kC);

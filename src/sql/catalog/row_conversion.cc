@@ -4,6 +4,7 @@
 
 #include "runtime/time_slice.h"
 #include "types/record.h"
+#include "types/storage_encoding.h"
 
 namespace quorate {
 namespace {
@@ -12,13 +13,36 @@ bool is_varying_string(TypeId type) {
   return type == TypeId::kText || type == TypeId::kVarchar;
 }
 
+// Returns the value of column, which object has and old_object lacks, in a row of old_object.
+Result<Value> get_missing_field(const ColumnSchema& column, const CatalogObject& old_object,
+                                const CatalogObject& object, const Catalog& catalog) {
+  const auto* old_table = std::get_if<TableSchema>(&old_object);
+  const auto* table = std::get_if<TableSchema>(&object);
+  if (old_table == nullptr || table == nullptr) return Value();
+  // A rollback has restored the column, and the row has lost its value.
+  if (column.id < old_table->next_column_id) return make_changed_record_error();
+  if (column.initial_value) {
+    std::string_view encoding = *column.initial_value;
+    return read_stored(column.type, encoding);
+  }
+  // TRUNCATE and a rewrite replace the trees, and discard initial_value.
+  if (table->overflow_tree != old_table->overflow_tree || column.is_generated() ||
+      !catalog.get_default_sql(column).empty()) {
+    return make_changed_record_error();
+  }
+  return Value();
+}
+
+Result<Value> convert_rows(TypeId type, const Value& value, const Catalog& old_catalog,
+                           const Catalog& catalog);
+
 Result<Value> convert_record(RecordView record, const Catalog& old_catalog,
                              const Catalog& catalog) {
   std::vector<TypeId> types;
   std::vector<Value> fields;
   for (const Value& field : record.get_fields()) {
     types.push_back(record.get_field_type(types.size()));
-    fields.push_back(TRY(convert_outdated_rows(types.back(), field, old_catalog, catalog)));
+    fields.push_back(TRY(convert_rows(types.back(), field, old_catalog, catalog)));
   }
   const CatalogObject* const old_object = old_catalog.find_type_object(record.get_type());
   const CatalogObject* const object = catalog.find_type_object(record.get_type());
@@ -35,7 +59,11 @@ Result<Value> convert_record(RecordView record, const Catalog& old_catalog,
     const std::size_t index =
         std::ranges::find(old_columns, column.id, &ColumnSchema::id) - old_columns.begin();
     new_types.push_back(column.type.id);
-    new_fields.push_back(index < fields.size() ? fields[index] : Value());
+    if (index == fields.size()) {
+      new_fields.push_back(TRY(get_missing_field(column, *old_object, *object, catalog)));
+      continue;
+    }
+    new_fields.push_back(fields[index]);
     if (!new_fields.back().is_null() && types[index] != column.type.id &&
         !(is_varying_string(types[index]) && is_varying_string(column.type.id))) {
       return make_changed_record_error();
@@ -44,19 +72,28 @@ Result<Value> convert_record(RecordView record, const Catalog& old_catalog,
   return make_record(record.get_type(), new_types, new_fields);
 }
 
-}  // namespace
-
-Result<Value> convert_outdated_rows(TypeId type, const Value& value, const Catalog& old_catalog,
-                                    const Catalog& catalog) {
-  if (value.is_null() || !may_contain_rows(type) || &old_catalog == &catalog) return value;
+Result<Value> convert_rows(TypeId type, const Value& value, const Catalog& old_catalog,
+                           const Catalog& catalog) {
+  if (value.is_null() || !may_contain_rows(type)) return value;
   if (is_record_type(type)) return convert_record(RecordView(value), old_catalog, catalog);
   std::vector<Value> elements;
   for (const Value& element : value.get_array()) {
     yield_if_slice_expired();
-    elements.push_back(
-        TRY(convert_outdated_rows(get_scalar_type(type), element, old_catalog, catalog)));
+    elements.push_back(TRY(convert_rows(get_scalar_type(type), element, old_catalog, catalog)));
   }
   return Value::from_array(std::move(elements));
+}
+
+}  // namespace
+
+Result<Value> convert_outdated_rows(TypeId type, const Value& value, const Catalog& old_catalog,
+                                    const Catalog& catalog) {
+  std::vector<TypeId> visited_types;
+  if (&old_catalog == &catalog || !may_contain_rows(type) ||
+      !may_type_differ({type}, old_catalog, catalog, visited_types)) {
+    return value;
+  }
+  return convert_rows(type, value, old_catalog, catalog);
 }
 
 bool may_type_differ(Type value_type, const Catalog& old_catalog, const Catalog& catalog,

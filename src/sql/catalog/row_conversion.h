@@ -11,8 +11,9 @@ namespace quorate {
 }
 
 // Returns value, in which each row of a composite type of old_catalog has the columns that its type
-// has in catalog. A field stays with its column, and that of a new column is NULL. Fails with
-// kDatatypeMismatch if the type of a field that is not NULL has changed.
+// has in catalog. A field stays with its column, and that of a new column has the value of
+// older stored rows. Fails with kDatatypeMismatch if that value is unknown, or if the type of a
+// field that is not NULL has changed.
 Result<Value> convert_outdated_rows(TypeId type, const Value& value, const Catalog& old_catalog,
                                     const Catalog& catalog);
 

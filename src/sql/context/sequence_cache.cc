@@ -151,7 +151,8 @@ Result<std::int64_t> SequenceCache::generate_value(const SequenceSchema& sequenc
   context_.used_trees.record_counter_read(parameters.counter_key);
   State& state = use_state(sequence.id);
   CounterLog& log = get_log(sequence, parameters);
-  if (caller != SequenceCaller::kExplicit)
+  // No rival stores a value of the block that setval(s, nextval(s) + n) has reserved.
+  if (caller != SequenceCaller::kExplicit || !calls_setval_)
     TRY(confirm_pending_assignment(log, sequence, parameters, newest.schema_version));
   TRY(confirm_logged_values(log, parameters, newest.schema_version));
   if (parameters.is_cyclic && context_.row_waiter != nullptr) {
@@ -268,8 +269,9 @@ void SequenceCache::record_unconfirmed_value(const SequenceSchema& sequence, Sta
 }
 
 // A setval that has taken effect is not applied again, and the values before it cannot be replaced.
-// So if another session's setval has followed it, the repetition of a default fails, whose value
-// that session can have stored. That of a setval to position fails if the counter is now behind it.
+// So if another session's setval has followed it, the repetition of a value fails, which
+// that session can have stored. So does that of a setval to position, which a range of that session
+// can include, unless it has reserved a block after a nextval and the counter is not behind it.
 Result<void> SequenceCache::confirm_pending_assignment(CounterLog& log,
                                                        const SequenceSchema& sequence,
                                                        const SequenceParameters& parameters,
@@ -283,8 +285,9 @@ Result<void> SequenceCache::confirm_pending_assignment(CounterLog& log,
     origin->schema_version = schema_version;
     return {};
   }
-  if (position && !moves_counter_backward(parameters, {position->last_value, position->is_called},
-                                          {counter.last_value, counter.is_called})) {
+  if (position && log.has_value_before_pending_assignment() &&
+      !moves_counter_backward(parameters, {position->last_value, position->is_called},
+                              {counter.last_value, counter.is_called})) {
     return {};
   }
   return make_error(ErrorCode::kSerializationFailure,

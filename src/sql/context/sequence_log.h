@@ -56,6 +56,12 @@ class CounterLog {
     return next_assignment_index_ < assignments_.size();
   }
 
+  // Returns whether a call of nextval has preceded the next setval. Requires
+  // has_pending_assignment.
+  [[nodiscard]] bool has_value_before_pending_assignment() const {
+    return assignments_[next_assignment_index_].preceding_value_count > 0;
+  }
+
   // Returns the values that the next calls of repeat_value would give, once in each re-execution.
   // Returns none before the last setval has been repeated.
   std::span<const std::int64_t> take_unchecked_values();

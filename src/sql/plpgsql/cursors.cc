@@ -66,7 +66,9 @@ Result<CursorSet::FetchResult> CursorSet::move_cursor(SessionContext& context, V
   if (is_on_row && state.position != 0 && position != state.position)
     context.nested->record_progress();
   state.position = position;
-  FetchResult result{.row_count = is_on_row ? 1U : 0U, .columns = state.rows->columns};
+  FetchResult result{.row_count = is_on_row ? 1U : 0U,
+                     .columns = state.rows->columns,
+                     .catalog = state.rows->catalog};
   // These two count the rows that they pass.
   if ((direction == kForward || direction == kBackward) && state.position != origin)
     result.row_count += std::abs(state.position - origin) - 1;

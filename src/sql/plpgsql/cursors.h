@@ -24,6 +24,8 @@ struct StoredRows {
   // Null if there is no row.
   std::unique_ptr<RowStore> rows;
   Columns columns;
+  // For a cursor or loop, the catalog that defines the columns of the rows inside its values.
+  std::shared_ptr<const Catalog> catalog;
   // Null unless these are the rows of a cursor or loop with a locking clause.
   std::unique_ptr<CursorLocks> locks;
 };
@@ -59,6 +61,8 @@ class CursorSet {
     Columns columns;
     // Empty unless the cursor is on a row. Valid until the next call on the set.
     std::span<const Value> row;
+    // See StoredRows::catalog.
+    std::shared_ptr<const Catalog> catalog;
   };
 
   explicit CursorSet(const Program& program) : program_(program) {}

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "sql/binder/binder.h"
+#include "sql/catalog/row_conversion.h"
 #include "sql/parser/plpgsql_parser.h"
 #include "sql/plan_cache/statement_cache.h"
 #include "sql/planner/planner.h"
@@ -196,6 +197,7 @@ class Interpreter {
     PendingJump jump = nullptr;
     const std::uint64_t opening_count = cursors_.get_opening_count();
     std::optional<Error> error;
+    const std::uint64_t nested_assignment_count = variables_.get_nested_assignment_count();
     const auto execute_block = [&]() -> Result<void> {
       error = TRY(context_.nested->run_subtransaction([&]() -> Result<void> {
         jump = TRY(execute_statements(block.body));
@@ -214,6 +216,7 @@ class Interpreter {
     });
     if (handler == block.handlers.end()) return Failure(std::move(*error));
     has_located_error_ = false;
+    TRY(variables_.discard_undone_columns(nested_assignment_count));
     MemoryAccount memory = variables_.create_memory_account();
     TRY(memory.add_bytes(get_report_size(fields)));
     TRY(variables_.define_variable(block.code_variable,
@@ -333,6 +336,7 @@ class Interpreter {
     };
     const std::shared_ptr<CachedPlan> plan =
         TRY(store_rows(query, /*needs_all_rows=*/true, output, &locks)).plan;
+    output.catalog = context_.get_catalog();
     if (!output.columns) {
       return make_error(ErrorCode{pack_sqlstate("42P11")},
                         "the statement of FOR or OPEN returns no rows");
@@ -344,6 +348,19 @@ class Interpreter {
     return {};
   }
 
+  // Assigns row, whose nested rows have the columns of catalog.
+  Result<void> assign_stored_row(std::span<const Target> targets, const Columns& columns,
+                                 std::span<const Value> row, const Catalog& catalog) {
+    if (&catalog == context_.get_catalog().get())
+      return variables_.assign_row(targets, columns, row);
+    std::vector<Value> values;
+    for (const Value& value : row) {
+      values.push_back(TRY(convert_outdated_rows((*columns)[values.size()].type.id, value, catalog,
+                                                 *context_.get_catalog())));
+    }
+    return variables_.assign_row(targets, columns, values);
+  }
+
   // The rows are computed first, so that the query does not see the writes of the body.
   Result<PendingJump> execute_loop(const Loop& loop, const QueryRows& source) {
     StoredRows stored(context_.get_memory_limits(MemoryUse::kQuery));
@@ -353,8 +370,8 @@ class Interpreter {
     return run_iterations(loop, [&](std::size_t) -> Result<bool> {
       const std::optional<std::size_t> index = TRY(selector.select_next_row(context_));
       if (!index) return false;
-      TRY(variables_.assign_row(source.targets, stored.columns,
-                                TRY(stored.rows->read_row(*index))));
+      TRY(assign_stored_row(source.targets, stored.columns, TRY(stored.rows->read_row(*index)),
+                            *stored.catalog));
       return true;
     });
   }
@@ -366,13 +383,16 @@ class Interpreter {
     const std::optional<TypeId> element_type = get_type_info(array.type.id).element_type;
     if (!element_type) return make_error(ErrorCode::kDatatypeMismatch, "FOREACH requires an array");
     const Type type{*element_type};
+    const std::shared_ptr<const Catalog> catalog = context_.get_catalog();
     // The body can replace the variable that has the array.
     const std::shared_ptr<RoutineMemory> memory = RoutineMemory::get_instance(context_);
     TRY(memory->add_value(array.value));
     const absl::Cleanup release_array = [&] { memory->release_value(array.value); };
     return run_iterations(loop, [&](std::size_t count) -> Result<bool> {
       if (count == array.value.get_array().size()) return false;
-      TRY(variables_.assign_value(source.target, {array.value.get_array()[count], type}));
+      Value element = TRY(convert_outdated_rows(type.id, array.value.get_array()[count], *catalog,
+                                                *context_.get_catalog()));
+      TRY(variables_.assign_value(source.target, {std::move(element), type}));
       return true;
     });
   }
@@ -419,7 +439,7 @@ class Interpreter {
     const CursorSet::FetchResult result =
         TRY(cursors_.move_cursor(context_, fetch.cursor, fetch.direction, count));
     if (!fetch.targets.empty())
-      TRY(variables_.assign_row(fetch.targets, result.columns, result.row));
+      TRY(assign_stored_row(fetch.targets, result.columns, result.row, *result.catalog));
     return result.row_count;
   }
 

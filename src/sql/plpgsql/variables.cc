@@ -187,8 +187,23 @@ Result<void> Variables::prepare_field_assignment(VariableIndex index, std::size_
     }
   }
   variable.nested_catalog = catalog;
+  variable.nested_assignment_number = ++nested_assignment_count_;
   variable.converted_catalog.reset();
   variable.converted_values.clear();
+  return {};
+}
+
+Result<void> Variables::discard_undone_columns(std::uint64_t nested_assignment_count) {
+  if (nested_assignment_count == nested_assignment_count_) return {};
+  for (VariableIndex index = 0; index < variables_.size(); ++index) {
+    if (!variables_[index].nested_catalog ||
+        variables_[index].nested_assignment_number <= nested_assignment_count) {
+      continue;
+    }
+    const Result<void> result = prepare_field_assignment(index, get_variable(index).values.size());
+    // The variable is unchanged, and its next use fails in the same way.
+    if (!result && result.error()->code != ErrorCode::kDatatypeMismatch) return result;
+  }
   return {};
 }
 
@@ -407,8 +422,9 @@ Result<void> Variables::store_value(VariableIndex index, std::size_t field_index
   Variable& variable = variables_[index];
   Value value = TRY(convert_value(source, (*variable.columns)[field_index].type));
   if (value.is_null() && variable.kind == Variable::Kind::kScalar) TRY(check_nullable(index));
-  if (variable.nested_catalog || may_contain_rows((*variable.columns)[field_index].type.id))
+  if (may_contain_rows((*variable.columns)[field_index].type.id))
     TRY(prepare_field_assignment(index, field_index));
+  variable.converted_catalog.reset();
   TRY(replace_value(variable.values[field_index], std::move(value)));
   variable.is_null_row = false;
   return {};

@@ -46,6 +46,8 @@ struct Variable {
   std::vector<std::pair<std::uint16_t, TypedValue>> dropped_fields;
   // If there can be rows inside values, the catalog that defines their columns.
   std::shared_ptr<const Catalog> nested_catalog;
+  // The value of Variables::get_nested_assignment_count after nested_catalog was set.
+  std::uint64_t nested_assignment_number = 0;
   // values with the columns of converted_catalog. The originals remain, because an exception
   // handler can restore a dropped column.
   std::vector<Value> converted_values;
@@ -107,6 +109,14 @@ class Variables {
   // Returns Variable::values, in which nested rows have the columns that their types have now.
   Result<std::span<const Value>> get_current_values(VariableIndex index);
 
+  // Counts the assignments of values that can contain rows.
+  [[nodiscard]] std::uint64_t get_nested_assignment_count() const {
+    return nested_assignment_count_;
+  }
+  // Call after a rollback to the time of nested_assignment_count. Converts the nested rows that
+  // have been assigned since, because the id of an undone column is used again.
+  Result<void> discard_undone_columns(std::uint64_t nested_assignment_count);
+
   // Makes the variable NULL.
   Result<void> declare_variable(VariableIndex index, Type type, bool has_c_collation = false);
   // Declares the variable with the type of value, and assigns that.
@@ -150,6 +160,7 @@ class Variables {
   const Program& program_;
   std::shared_ptr<TypeCache>& shared_cache_;
   std::vector<Variable> variables_;
+  std::uint64_t nested_assignment_count_ = 0;
   std::shared_ptr<RoutineMemory> memory_ = RoutineMemory::get_instance(context_);
   // For variables_, without the allocations of their values.
   MemoryAccount slot_memory_ = memory_->create_account();

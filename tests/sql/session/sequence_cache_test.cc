@@ -748,7 +748,7 @@ TEST_F(SequenceCacheTest, ReexecutionFailsIfItsSetvalDiffers) {
   }
 }
 
-TEST_F(SequenceCacheTest, ReexecutionFailsOnlyIfARivalHasMovedBehindItsSetval) {
+TEST_F(SequenceCacheTest, ReexecutionAfterRivalSetvalKeepsOnlyAReservedBlock) {
   session_.run_statements("CREATE TABLE tally AS SELECT 0 AS total");
   for (const auto& [arguments, is_behind] :
        {std::pair("99", true), {"100, false", true}, {"100", false}, {"101", false}}) {
@@ -756,7 +756,12 @@ TEST_F(SequenceCacheTest, ReexecutionFailsOnlyIfARivalHasMovedBehindItsSetval) {
     const std::string rival = fmt::format("UPDATE tally SET total = setval('ids', {})", arguments);
     run_before_commit([&] { peer_.run_statements(rival); }, 1);
     EXPECT_THAT(session_.execute_query("UPDATE tally SET total = -setval('ids', 100)"),
-                has_responses(is_behind ? "ERROR 40001" : "UPDATE 1"));
+                has_responses("ERROR 40001"));
+    session_.run_statements("SELECT setval('ids', 90)");
+    run_before_commit([&] { peer_.run_statements(rival); }, 2);
+    EXPECT_THAT(
+        session_.execute_query("UPDATE tally SET total = -setval('ids', nextval('ids') + 9)"),
+        has_responses(is_behind ? "ERROR 40001" : "UPDATE 1"));
   }
 }
 
