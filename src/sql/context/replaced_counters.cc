@@ -479,8 +479,13 @@ Result<void> ReplacedCounters::erase_rival_marker(Transaction& transaction,
 Result<void> ReplacedCounters::run_counter_change(
     absl::FunctionRef<Result<void>(Transaction&)> body) {
   wait_start_time_ = context_.shared.loop.get_time();
+  // Each execution can be in a later epoch, in which another session holds this one's locks (N2).
+  const auto change_counter = [&](Transaction& transaction) -> Result<void> {
+    if (SessionLocks* const locks = context_.find_locks()) TRY(locks->validate_locks());
+    return body(transaction);
+  };
   for (Duration interval = kMinPollInterval;; interval = std::min(2 * interval, kMaxPollInterval)) {
-    Result<void> result = context_.independent_runner->run_one_shot({}, body);
+    Result<void> result = context_.independent_runner->run_one_shot({}, change_counter);
     if (result || result.error()->code != kMarkerPending) return result;
     sleep_fiber(interval);
     TRY(context_.check_session_interrupt());
