@@ -37,7 +37,7 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `added_column_breaks_overloaded_row_conversion.py`
 - `type_change_fails_unrelated_record_field.py`
 - `retry_loses_while_waiting_for_changing_key.py`
-- `unrelated_table_fails_read_only_cursor.py`, `schema_change_fails_waiting_cursor_declaration.py`
+- `unrelated_table_fails_read_only_cursor.py`, `schema_change_fails_waiting_cursor_declaration.py`, `unrelated_table_fails_routine_with_regclass.py`
 - `tight_polling_loop_gets_conflict.py`
 - `postgres_dump_casts_more_literals.py`
 - `nowait_of_changed_rows_starves.py`, `new_job_fails_protected_search.py`, `queue_workers_stall_on_shared_counter.py`

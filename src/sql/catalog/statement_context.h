@@ -108,8 +108,8 @@ class StatementContext {
     return make_error(ErrorCode::kFeatureNotSupported, "a temporary object needs a session");
   }
 
-  // Fails with a conflict if a query of a routine has seen a schema change that catalog lacks.
-  [[nodiscard]] virtual Result<void> check_catalog_age() const { return {}; }
+  // Fails with a conflict if a query of a routine has seen a change of type that catalog lacks.
+  [[nodiscard]] virtual Result<void> check_type_age(TypeId /*type*/) const { return {}; }
 
   // Returns the setting quorate.restore_mode: the statements are stored SQL from a logical backup.
   [[nodiscard]] virtual bool is_restoring() const { return false; }

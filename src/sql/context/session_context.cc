@@ -1,6 +1,7 @@
 #include "sql/context/session_context.h"
 
 #include "sql/catalog/database_locale.h"
+#include "sql/catalog/row_conversion.h"
 #include "sql/catalog/system_trees.h"
 #include "sql/context/nested_executor.h"
 #include "sql/context/notification_listener.h"
@@ -266,6 +267,16 @@ Result<void> SessionContext::check_catalog_age() const {
       is_outdated(*execution.snapshot_catalog) && is_outdated(*catalog)) {
     return make_conflict_error("a concurrent schema change");
   }
+  return {};
+}
+
+Result<void> SessionContext::check_type_age(TypeId type) const {
+  Result<void> result = check_catalog_age();
+  if (result) return {};
+  const Catalog& newer_catalog = transaction_state.execution.nested_catalog->get_shared_part();
+  std::vector<TypeId> visited_types;
+  if (may_type_differ({type}, catalog->get_shared_part(), newer_catalog, visited_types))
+    return result;
   return {};
 }
 

@@ -78,7 +78,9 @@ class SessionContext final : public StatementContext, private RoleSwitch {
 
   UniqueId generate_unique_id() override;
   [[nodiscard]] MemoryLimits get_memory_limits(MemoryUse use) const override;
-  [[nodiscard]] Result<void> check_catalog_age() const override;
+  [[nodiscard]] Result<void> check_type_age(TypeId type) const override;
+  // Fails with a conflict if a query of a routine has seen a schema change that catalog lacks.
+  [[nodiscard]] Result<void> check_catalog_age() const;
   [[nodiscard]] bool is_restoring() const override { return settings.get_values().is_restoring; }
   [[nodiscard]] bool is_loading_dump() const override;
   [[nodiscard]] SearchPath get_session_search_path() const override {

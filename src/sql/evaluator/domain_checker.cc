@@ -32,7 +32,7 @@ Result<void> DomainChecker::check_value(StatementContext& context, TypeId type,
                       get_oid(type));
   }
   if (domain->is_not_null && value.is_null()) {
-    TRY(context.check_catalog_age());
+    TRY(context.check_type_age(type));
     return make_error(ErrorCode::kNotNullViolation, "domain {} does not allow null values",
                       domain->name);
   }
@@ -47,7 +47,7 @@ Result<void> DomainChecker::check_value(StatementContext& context, TypeId type,
   for (std::size_t index = 0; index < checks->size(); ++index) {
     const Value result = TRY((*checks)[index].evaluate(context, {&value, 1}));
     if (result.is_null() || result.get_bool()) continue;
-    TRY(context.check_catalog_age());
+    TRY(context.check_type_age(type));
     const std::string& name = domain->checks[index].name;
     return Failure(
         Error({.code = ErrorCode::kCheckViolation,
