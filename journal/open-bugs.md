@@ -15,6 +15,7 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `disconnected_lock_holder_passes_reader.py`
 - `second_schema_change_misses_violation.py`
 - `alter_sequence_passes_open_nextval.py`
+- `failed_alter_passes_open_write.py`
 - `read_committed_readers_see_opposite_orders.py`
 - `selected_field_ignores_column_collation.py`, `cast_to_name_selects_c_collation.py`
 - `concatenated_domain_array_keeps_literal.py`
@@ -24,6 +25,7 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `losing_row_lock_holder_moves_sequence_back.py`
 - `computed_sequence_block_overlaps_other_range.py`
 - `log_catch_up_uses_disk_reserve.py`
+- `lock_waiter_hangs_behind_undecided_request.py`
 - `polling_with_two_calls_never_ends.py`
 - `simultaneous_serial_inserts_stall_with_small_cache.py`
 - `reads_fail_after_alternating_gaps.py`
