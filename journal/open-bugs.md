@@ -15,7 +15,6 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `disconnected_lock_holder_passes_reader.py`
 - `second_schema_change_misses_violation.py`
 - `alter_sequence_passes_open_nextval.py`
-- `failed_alter_passes_open_write.py`
 - `read_committed_readers_see_opposite_orders.py`
 - `selected_field_ignores_column_collation.py`, `cast_to_name_selects_c_collation.py`
 - `concatenated_domain_array_keeps_literal.py`

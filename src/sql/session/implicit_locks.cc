@@ -140,4 +140,10 @@ bool record_implicit_locks(SessionContext& context, const ast::DdlStatement& sta
   return recorder.has_lock();
 }
 
+bool follows_table_lock(ErrorCode code) {
+  using enum ErrorCode;
+  return code == kDuplicateColumn || code == kDuplicateObject || code == kDuplicateTable ||
+         code == kUndefinedColumn || code == kUndefinedObject;
+}
+
 }  // namespace quorate

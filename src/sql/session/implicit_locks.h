@@ -14,4 +14,8 @@ namespace quorate {
 bool record_implicit_locks(SessionContext& context, const ast::DdlStatement& statement,
                            const Catalog& old_catalog);
 
+// Returns whether code is that of a name that exists or is missing. PostgreSQL reports it after the
+// wait for the statement's locks, and a repeated migration catches it.
+[[nodiscard]] bool follows_table_lock(ErrorCode code);
+
 }  // namespace quorate

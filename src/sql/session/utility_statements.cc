@@ -168,6 +168,15 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::DdlStatement& s
         TRY(execute_ddl(statement, parameters, context_, context_.get_catalog(), is_standalone));
     return {};
   };
+  const auto record_locks = [&](const Catalog& old_catalog) -> Result<void> {
+    // A catalog write starts the validation of later reads too.
+    if (context_.settings.get_isolation() == IsolationLevel::kReadCommitted &&
+        record_implicit_locks(context_, statement, old_catalog) && !is_standalone &&
+        !context_.has_changed_shared_catalog()) {
+      TRY(transactions_.begin_statement(StatementKind::kLocking));
+    }
+    return {};
+  };
   const auto* creation = std::get_if<ast::CreateTableAs>(&statement.body);
   if (creation != nullptr && has_only_temporary_targets(context_, statement)) {
     // It is no schema change, so its query has the snapshot and the row turns of any other.
@@ -189,7 +198,10 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::DdlStatement& s
       Result<void> move = transactions_.move_command_snapshot();
       if (!move && move.error()->code != ErrorCode::kSerializationFailure) TRY(std::move(move));
     }
-    TRY(execute());
+    Result<void> execution = execute();
+    if (!execution && follows_table_lock(execution.error()->code))
+      TRY(record_locks(*context_.get_catalog()));
+    TRY(std::move(execution));
   }
   TRY(check_no_table_in_use(context_, *result.catalog));
   for (const ErrorFields& notice : result.notices) {
@@ -205,12 +217,7 @@ Result<CommandTag> StatementExecutor::execute_utility(const ast::DdlStatement& s
   record_target_table(context_, statement);
   if (drops_scanned_column(context_, *old_catalog)) context_.used_trees.lock_schema_scans();
   if (row_count) context_.used_trees.record_query_under_locks();
-  // A catalog write starts the validation of later reads too.
-  if (context_.settings.get_isolation() == IsolationLevel::kReadCommitted &&
-      record_implicit_locks(context_, statement, *old_catalog) && !is_standalone &&
-      !context_.has_changed_shared_catalog()) {
-    TRY(transactions_.begin_statement(StatementKind::kLocking));
-  }
+  TRY(record_locks(*old_catalog));
   if (transactions_.is_interactive())
     TRY(context_.sequences.get_replaced_counters().mark_changed_sequences());
   if (routine != nullptr) TRY(plpgsql::validate_routine(context_, *routine));
