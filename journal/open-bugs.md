@@ -16,16 +16,18 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `second_schema_change_misses_violation.py`
 - `alter_sequence_passes_open_nextval.py`
 - `read_committed_readers_see_opposite_orders.py`
+- `row_variable_misses_default_of_added_column.py`
 - `selected_field_ignores_column_collation.py`, `cast_to_name_selects_c_collation.py`
 - `concatenated_domain_array_keeps_literal.py`
 - `feed_alternates_definitions_after_plain_rename.py`
 - `on_conflict_matches_index_by_legacy_rules.py`
 - `pooled_iso_client_inherits_date_order.py`, `pooled_startup_mdy_counts_as_choice.py`
 - `losing_row_lock_holder_moves_sequence_back.py`
+- `reexecution_repeats_nextval_in_setval_statement.py`
 - `computed_sequence_block_overlaps_other_range.py`
 - `log_catch_up_uses_disk_reserve.py`
 - `lock_waiter_hangs_behind_undecided_request.py`
-- `polling_with_two_calls_never_ends.py`
+- `polling_with_two_calls_never_ends.py`, `polling_with_deadline_variable_never_ends.py`
 - `simultaneous_serial_inserts_stall_with_small_cache.py`
 - `reads_fail_after_alternating_gaps.py`
 - `polling_with_changing_parameter_never_ends.py`
@@ -38,6 +40,7 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `added_column_breaks_overloaded_row_conversion.py`
 - `type_change_fails_unrelated_record_field.py`
 - `retry_loses_while_waiting_for_changing_key.py`
+- `retry_with_two_advisory_locks_starves.py`
 - `unrelated_table_fails_read_only_cursor.py`, `schema_change_fails_waiting_cursor_declaration.py`, `unrelated_table_fails_routine_with_regclass.py`
 - `tight_polling_loop_gets_conflict.py`
 - `postgres_dump_casts_more_literals.py`

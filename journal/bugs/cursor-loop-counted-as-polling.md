@@ -20,6 +20,8 @@ An iteration is also progress if its conditions read other integer values than t
 ## Cost
 
 A loop that never sleeps, and tests a counter or fetches several rows in each iteration, is not recognized as polling. Each condition hashes its integer variables.
+Dates and times count too, so a loop that copies the clock to a variable is not recognized either: an independent model tester showed that with the expected failure `polling_with_deadline_variable_never_ends.py`.
+Without them, a bounded loop over days would count as polling again.
 
 ## Test
 

@@ -14,7 +14,8 @@ An insert with `nextval`, followed by `setval(s, max(id))`, lost to a load under
 
 ## Fix
 
-Only an explicit `nextval` in a statement that calls `setval` remains unchecked.
+Only an explicit `nextval` in a statement that calls `setval` remains unchecked. If that statement stores the value, the id can still repeat:
+`reexecution_repeats_nextval_in_setval_statement.py` is an expected failure. The log does not distinguish it from the reservation of a block of one value. No fix was attempted.
 
 ## Cost
 

@@ -19,7 +19,8 @@ The field gets `ColumnSchema::initial_value`, as a stored row does.
 ## Cost
 
 Without that value, the row gives `42804` if the column has a default or is generated, or if `TRUNCATE` or a rewrite can have discarded the value.
-A new field of a variable that is itself a row is still `NULL`.
+A new field of a variable that is itself a row is still `NULL`, where PostgreSQL 15 has the default: `row_variable_misses_default_of_added_column.py` is an expected failure.
+No fix was attempted. `Variables::update_fields` would need `initial_value`, and cannot yet report an error.
 
 ## Test
 

@@ -19,6 +19,7 @@ Each grant starts it.
 ## Cost
 
 A retry that waits over 2 s for lock 2 must request lock 1 again, and can lose if it then has to wait. Within the 2 s, a holder of lock 2 that requests lock 1 can still get `40P01`.
+If both locks are busy, every retry loses, as at `57eb3b44`: an independent model tester showed that with the expected failure `retry_with_two_advisory_locks_starves.py`.
 
 ## Test
 

@@ -33,3 +33,12 @@ Another reviewer, who had written none of them, read each change of an existing 
 | `intermediate_membership_bypasses_holders.py` waits up to 40 s instead of 10 s for its moves | **Kept.** That is a precondition. The time of the kill and the check of the salvage are unchanged |
 | `FunctionTest` omits the new operators of `regprocedure` | **Kept.** They need a catalog, and `routine_signatures.sql` covers their order |
 | The mutation of W11 has another text | **Kept.** It changes the same condition |
+
+## Two later changes
+
+A reviewer who had written neither read both.
+
+| Change | Verdict |
+|---|---|
+| `ReadCommittedScheduleTest` runs each step on a fiber (`9770116d`) | **Kept.** The seeds, schedules and checker are unchanged. A write that waited for a freeze aborted the test; it now advances the simulated time, and a wait with no pending timer still aborts. The test does not limit the duration of that wait, and no other session runs during it |
+| `SequenceCacheTest.ReexecutionFailsOnlyIfARivalHasMovedBehindItsSetval` became `ReexecutionAfterRivalSetvalKeepsOnlyAReservedBlock` (`19aa53c1`) | **Kept.** Two cases of a plain `setval` now expect `40001` instead of success, which is the [cost of a fix](../bugs/reexecution-kept-range-of-overwritten-setval.md) for a repeated id. Each case still has exactly one accepted result, and the four old results now apply to the reservation of a block. The rival runs only from the hook, so the two errors among them show that the hook fires |

@@ -252,9 +252,11 @@ Result<void> exclude_open_writes(SessionContext& context) {
   const auto& locked_tables = context.transaction_state.execution.is_shared_by_locked_table;
   if (locked_tables.empty()) return {};
   const bool has_writes = context.used_trees.has_writes() || context.has_changed_shared_catalog();
-  // Such holders lock no leaves, which would make them fail each other.
+  // Such holders lock no leaves, which would make them fail each other. After a query under an
+  // implicit lock, fence_implicit_locks would lose to the commit of fence_locked_tables.
   const bool is_shared_reader =
-      !has_writes && std::ranges::all_of(std::views::values(locked_tables), std::identity());
+      !has_writes && !context.used_trees.has_query_under_lock() &&
+      std::ranges::all_of(std::views::values(locked_tables), std::identity());
   if (is_shared_reader) TRY(fence_locked_tables(context));
   for (const ObjectId id : std::views::keys(locked_tables)) {
     const TableSchema* const table = context.catalog->find_object<TableSchema>(id);
