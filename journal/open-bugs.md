@@ -51,6 +51,7 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `large_row_blocks_slot_functions.py`
 - `mistaken_freeze_fails_other_transactions.py`
 - `migration_loses_before_first_schema_change.py`
+- `migration_with_insert_starves.py`
 - `compaction_fails_schema_changing_delete.py`, `scans_of_empty_leaves_abort_reload.py`
 - `sender_without_retries_gets_conflict.py`
 - `shared_lock_of_other_row_fails_clock_reader.py`

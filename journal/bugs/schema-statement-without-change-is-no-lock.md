@@ -35,6 +35,8 @@ On the same connection, that took up to 7 attempts. A late retry freezes each ta
 `ALTER SEQUENCE` still passes an open `nextval` ([known issue](../../README.md#wrong-answers)). No fix was built: a guard for each sequence would add a validated page to each commit that uses one.
 From reading the code: locks of views that stay unchanged, and a lock that no use of a table follows. The latter shows only in that its commit precedes that of an open user.
 
+A migration that does change the catalog does not freeze a table that it has only written, and can starve, as in 0.4.0. An independent model tester showed that with the expected failure `migration_with_insert_starves.py`.
+
 ## Test
 
 Both scripts, and `statement_lock_levels_exclude_users.py`, whose pairs were compared with PostgreSQL 15. `repeated_migrations_commit_beside_writes.py` guards against starvation.
