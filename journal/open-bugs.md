@@ -34,6 +34,7 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `discarded_disk_excludes_nodes.py`
 - `salvage_cannot_combine_memberships.py`
 - `advisory_lock_after_write_stalls_retries.py`
+- `repeated_migrations_stall_inserts.py`
 - `large_copy_with_random_keys_blocks_inserts.py`
 - `random_keys_starve_in_large_table.py`, `named_shared_lock_fails_writer_of_leaf.py`, `notification_split_fails_waiting_transaction.py`
 - `unrelated_insert_fails_cursor_with_routine.py`, `waiting_cursor_with_writing_condition_gets_conflict.py`
@@ -53,6 +54,7 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `migration_loses_before_first_schema_change.py`
 - `migration_with_insert_starves.py`
 - `compaction_fails_schema_changing_delete.py`, `scans_of_empty_leaves_abort_reload.py`
+- `equal_setval_fails_reexecution.py`
 - `sender_without_retries_gets_conflict.py`
 - `shared_lock_of_other_row_fails_clock_reader.py`
 - `cascade_trigger_runs_as_calling_role.py`

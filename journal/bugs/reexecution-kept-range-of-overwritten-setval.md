@@ -19,6 +19,7 @@ A later generation is accepted only if a `nextval` of the transaction has preced
 ## Cost
 
 Any other re-execution of a `setval` gets `40001` after a rival's `setval` of that sequence.
+That includes one to the same position, which 0.4.0 accepts: an independent model tester showed it with the expected failure `equal_setval_fails_reexecution.py`.
 
 ## Test
 

@@ -36,6 +36,7 @@ On the same connection, that took up to 7 attempts. A late retry freezes each ta
 From reading the code: locks of views that stay unchanged, and a lock that no use of a table follows. The latter shows only in that its commit precedes that of an open user.
 
 A migration that does change the catalog does not freeze a table that it has only written, and can starve, as in 0.4.0. An independent model tester showed that with the expected failure `migration_with_insert_starves.py`.
+Sixteen simultaneous repeated migrations that each insert a row block other inserts for 4 to 15 s, which 0.4.0 does not (`repeated_migrations_stall_inserts.py`, likewise). The suspected cause is that each freeze's timeout includes the wait for the others.
 
 ## Test
 
