@@ -135,11 +135,17 @@ bool is_constraint_error(const Error& error) {
          error->code == ErrorCode::kForeignKeyViolation;
 }
 
+bool creates_partition(const std::string& statement) {
+  return absl::StrContains(statement, "PARTITION OF");
+}
+
 // A new partition is refused if the default partition has a row within its bounds. statement may
-// consist of several, so the message must name that cause too.
-bool is_partition_refused(const std::string& statement, const Error& error) {
+// consist of several, so the message must name that cause too. The COMMIT of a transaction that has
+// kept such a partition repeats the check for the rows that others have committed since.
+bool is_partition_refused(const std::string& statement, bool has_new_partition,
+                          const Error& error) {
   return error->code == ErrorCode::kCheckViolation &&
-         absl::StrContains(statement, "PARTITION OF") &&
+         (creates_partition(statement) || (has_new_partition && statement == "COMMIT")) &&
          absl::StrContains(error->message, "is violated by some row");
 }
 
@@ -246,10 +252,16 @@ class ConstraintClient {
       statements.emplace_back("COMMIT");
     }
     Connection& connection = *TRY(switch_connection());
+    bool has_new_partition = false;
     for (const std::string& statement : statements) {
       const Result<client::Rows> result = connection.execute(statement);
-      if (result) continue;
-      if (!is_partition_refused(statement, result.error())) return Failure(result.error());
+      if (result) {
+        has_new_partition |=
+            creates_partition(statement) && !absl::StrContains(statement, "ROLLBACK TO");
+        continue;
+      }
+      if (!is_partition_refused(statement, has_new_partition, result.error()))
+        return Failure(result.error());
       ++counts_["refused with 23514"];
       return {};
     }
