@@ -88,6 +88,9 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 
 ## From reading the code
 
+- A schema statement whose caught error is a violated constraint counts as no table lock.
+- In one of 160 random histories, the feed seemed to deliver a row of a dropped publication after its name was reused.
+- The holder of `LOCK ... IN ACCESS SHARE MODE` gets `40001` after a `COMMENT` or the renaming of an index, which PostgreSQL allows.
 - A transaction that adds a constraint, drops it and then drops its column can discard a concurrent value that violates it.
 - Under `READ COMMITTED`, `ALTER VIEW ... OWNER TO` fails no reader of the view, and `LOCK TABLE ONLY` of a partitioned table no insert that names a partition.
 - With 9,000 sessions that read old snapshots at once, half got `57P03` on a healthy cluster. That was seen once.

@@ -16,7 +16,8 @@ message. Two sessions gave it in 6 of 6 schedules by hand, on release 0.4.0 too.
 
 ## Fix
 
-The load also accepts it from the `COMMIT` of a transaction that has created a partition and not rolled that back. Release 0.4.0's load accepted every `23514`.
+The load also accepts it from the `COMMIT` of a transaction that has created a partition and has neither rolled that back nor dropped it. Release 0.4.0's load accepted every `23514`.
+A second reader agreed that the test was wrong, and asked for that check of a drop and for the exact message. An `IF NOT EXISTS` without effect still counts as a creation.
 
 ## Test
 

@@ -144,9 +144,12 @@ bool creates_partition(const std::string& statement) {
 // kept such a partition repeats the check for the rows that others have committed since.
 bool is_partition_refused(const std::string& statement, bool has_new_partition,
                           const Error& error) {
-  return error->code == ErrorCode::kCheckViolation &&
-         (creates_partition(statement) || (has_new_partition && statement == "COMMIT")) &&
-         absl::StrContains(error->message, "is violated by some row");
+  if (error->code != ErrorCode::kCheckViolation) return false;
+  if (creates_partition(statement))
+    return absl::StrContains(error->message, "is violated by some row");
+  return has_new_partition && statement == "COMMIT" &&
+         absl::StrContains(error->message,
+                           R"("partition constraint" of relation "promise_other_events")");
 }
 
 bool is_caused_by_fault(const Error& error) {
@@ -256,8 +259,9 @@ class ConstraintClient {
     for (const std::string& statement : statements) {
       const Result<client::Rows> result = connection.execute(statement);
       if (result) {
-        has_new_partition |=
-            creates_partition(statement) && !absl::StrContains(statement, "ROLLBACK TO");
+        if (absl::StrContains(statement, "ROLLBACK TO")) continue;
+        if (creates_partition(statement)) has_new_partition = true;
+        if (absl::StrContains(statement, "DROP TABLE")) has_new_partition = false;
         continue;
       }
       if (!is_partition_refused(statement, has_new_partition, result.error()))
