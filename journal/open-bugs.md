@@ -16,7 +16,7 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `second_schema_change_misses_violation.py`
 - `alter_sequence_passes_open_nextval.py`
 - `read_committed_readers_see_opposite_orders.py`
-- `row_variable_misses_default_of_added_column.py`
+- `row_variable_misses_default_after_truncate.py`
 - `selected_field_ignores_column_collation.py`, `cast_to_name_selects_c_collation.py`
 - `concatenated_domain_array_keeps_literal.py`
 - `feed_alternates_definitions_after_plain_rename.py`

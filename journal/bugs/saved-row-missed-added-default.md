@@ -19,8 +19,9 @@ The field gets `ColumnSchema::initial_value`, as a stored row does.
 ## Cost
 
 Without that value, the row gives `42804` if the column has a default or is generated, or if `TRUNCATE` or a rewrite can have discarded the value.
-A new field of a variable that is itself a row is still `NULL`, where PostgreSQL 15 has the default: `row_variable_misses_default_of_added_column.py` is an expected failure.
-No fix was attempted. `Variables::update_fields` would need `initial_value`, and cannot yet report an error.
+A variable that is itself a row gets `initial_value` in `Variables::update_fields` (`row_variable_misses_default_of_added_column.py`), and an exception handler removes the values of undone columns.
+Its new field is still `NULL` if all other fields are (as after a query without rows), if the column contains rows, or if `TRUNCATE` or a rewrite has discarded the value before the variable's next use:
+`row_variable_misses_default_after_truncate.py` is an expected failure. `42804` was not used there, because it would also fail reads of the other fields.
 
 ## Test
 

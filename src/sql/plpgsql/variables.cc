@@ -7,6 +7,7 @@
 #include "sql/catalog/row_conversion.h"
 #include "types/record.h"
 #include "types/size_limits.h"
+#include "types/storage_encoding.h"
 #include "types/wire_format.h"
 
 namespace quorate::plpgsql {
@@ -23,6 +24,16 @@ Result<void> check_assignable(const Program& program, const Target& target) {
 Failure make_element_error() {
   return make_error(ErrorCode::kFeatureNotSupported,
                     "only an array element with a positive subscript can be assigned");
+}
+
+// Assigns the value that older stored rows have in column to field, which must be NULL.
+Result<void> assign_initial_value(const ColumnSchema& column, RoutineMemory& memory, Value& field) {
+  if (!column.initial_value || may_contain_rows(column.type.id)) return {};
+  std::string_view encoding = *column.initial_value;
+  Value value = TRY(read_stored(column.type, encoding));
+  TRY(memory.add_value(value));
+  field = std::move(value);
+  return {};
 }
 
 }  // namespace
@@ -125,6 +136,11 @@ void Variables::update_fields(Variable& variable) {
   const std::span<const ColumnSchema> old_columns = get_object_columns(*old_object);
   if (old_columns.size() != variable.values.size()) return;
   auto& fields = variable.dropped_fields;
+  const auto* old_table = std::get_if<TableSchema>(old_object);
+  // A variable that is NULL, or whose query has returned no row, gets no default.
+  const bool has_table_row =
+      old_table != nullptr &&
+      (!fields.empty() || !std::ranges::all_of(variable.values, &Value::is_null));
   for (std::size_t index = 0; index < old_columns.size(); ++index) {
     if (variable.values[index].is_null()) continue;
     fields.emplace_back(old_columns[index].id, TypedValue{std::move(variable.values[index]),
@@ -138,7 +154,12 @@ void Variables::update_fields(Variable& variable) {
     const bool has_value = field != fields.end();
     columns->push_back({column.name, has_value ? field->second.type : column.type});
     variable.values.push_back(has_value ? std::move(field->second.value) : Value());
-    if (has_value) fields.erase(field);
+    if (has_value) {
+      fields.erase(field);
+    } else if (has_table_row && column.id >= old_table->next_column_id &&
+               !assign_initial_value(column, *memory_, variable.values.back())) {
+      variable.has_unknown_field = true;
+    }
   }
   variable.columns = std::move(columns);
   variable.converted_catalog.reset();
@@ -154,6 +175,8 @@ void Variables::update_fields(Variable& variable) {
 Result<std::span<const Value>> Variables::get_current_values(VariableIndex index) {
   get_variable(index);
   Variable& variable = variables_[index];
+  if (variable.has_unknown_field) [[unlikely]]
+    return make_changed_record_error();
   if (!variable.nested_catalog || variable.nested_catalog == context_.get_catalog()) [[likely]]
     return std::span<const Value>(variable.values);
   if (variable.converted_catalog != context_.get_catalog()) {
@@ -194,6 +217,10 @@ Result<void> Variables::prepare_field_assignment(VariableIndex index, std::size_
 }
 
 Result<void> Variables::discard_undone_columns(std::uint64_t nested_assignment_count) {
+  // Removes the default of an undone column before another column gets its id.
+  for (VariableIndex index = 0; index < variables_.size(); ++index) {
+    get_variable(index);
+  }
   if (nested_assignment_count == nested_assignment_count_) return {};
   for (VariableIndex index = 0; index < variables_.size(); ++index) {
     if (!variables_[index].nested_catalog ||
@@ -222,6 +249,7 @@ void Variables::release_values(Variable& variable) {
     memory_->release_value(field.value);
   }
   variable.dropped_fields.clear();
+  variable.has_unknown_field = false;
   variable.nested_catalog.reset();
   variable.converted_catalog.reset();
   variable.converted_values.clear();

@@ -54,6 +54,8 @@ struct Variable {
   std::shared_ptr<const Catalog> converted_catalog;
   // A kRow is NULL as a whole.
   bool is_null_row = false;
+  // The default of an added column could not be assigned, for example at the memory limit.
+  bool has_unknown_field = false;
 
   [[nodiscard]] bool has_fields() const {
     return kind != Kind::kScalar || (columns && is_composite_type(columns->front().type.id));

@@ -1,6 +1,6 @@
-"""A row variable gets NULL for a column that is added with a constant default, and is stored so.
+"""A row variable gets NULL for a column that is added with a default before a TRUNCATE.
 
-PostgreSQL 15 stores the default. --control assigns the variable after the ALTER TABLE.
+--control assigns the variable after the ALTER TABLE.
 """
 import argparse
 
@@ -15,7 +15,7 @@ BEGIN
   {ASSIGNMENT}
   ALTER TABLE parcels ADD priority int DEFAULT 4;
   {{}}
-  DELETE FROM parcels;
+  TRUNCATE parcels;
   INSERT INTO parcels SELECT * FROM unnest(ARRAY[saved]);
 END $$"""
 EXPECTED_ROWS = [(1, 20, 4)]
