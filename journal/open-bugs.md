@@ -23,7 +23,7 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `on_conflict_matches_index_by_legacy_rules.py`
 - `pooled_iso_client_inherits_date_order.py`, `pooled_startup_mdy_counts_as_choice.py`
 - `losing_row_lock_holder_moves_sequence_back.py`
-- `reexecution_repeats_nextval_in_setval_statement.py`
+- `reexecution_repeats_nextval_before_higher_setval.py`
 - `computed_sequence_block_overlaps_other_range.py`
 - `log_catch_up_uses_disk_reserve.py`
 - `lock_waiter_hangs_behind_undecided_request.py`

@@ -14,13 +14,18 @@ An insert with `nextval`, followed by `setval(s, max(id))`, lost to a load under
 
 ## Fix
 
-Only an explicit `nextval` in a statement that calls `setval` remains unchecked. If that statement stores the value, the id can still repeat:
-`reexecution_repeats_nextval_in_setval_statement.py` is an expected failure. The log does not distinguish it from the reservation of a block of one value. No fix was attempted.
+An explicit `nextval` is checked too, unless its statement calls `setval`. That `setval` is then exempt only if it reserves a block:
+it must skip a value after the last `nextval`. This fixes `reexecution_repeats_nextval_in_setval_statement.py`, where one statement stores
+the value and calls `setval(s, max(id))`.
+
+With `setval(s, max(id) + 1)` the id can still repeat, because the log does not distinguish it from a block:
+`reexecution_repeats_nextval_before_higher_setval.py` is an expected failure. A complete fix needs the plan to record whether `nextval` is an argument of `setval`.
+The exemption cannot be limited to statements without tables: `ReexecutionAfterRivalSetvalKeepsOnlyAReservedBlock` requires it for an `UPDATE`.
 
 ## Cost
 
-A transaction that reserves a block with two statements gets `40001` if it is re-executed after a rival's `setval`.
+A transaction that reserves a block with two statements, or a block of one value, gets `40001` if it is re-executed after a rival's `setval`.
 
 ## Test
 
-The script, in `tests/regressions`. It fails without the fix.
+The script and `reexecution_repeats_nextval_in_setval_statement.py`, in `tests/regressions`. Each fails without its fix.

@@ -347,7 +347,16 @@ Result<void> SequenceCache::set_position(const SequenceSchema& sequence,
   const VersionedCatalog& newest = *TRY(get_newest_catalog());
   const SequenceParameters parameters = TRY(resolve_parameters(sequence, newest));
   CounterLog& log = get_log(sequence, parameters);
-  TRY(confirm_pending_assignment(log, sequence, parameters, newest.schema_version, position));
+  // A position that is not beyond the last nextval reserves no block: it can be the max(id) of rows
+  // that store those values, and a rival's load can have stored the same ones.
+  const bool reserves_block =
+      state.current_value &&
+      moves_counter_backward(parameters, {position.last_value, position.is_called},
+                             {*state.current_value, true}) &&
+      (position.is_called ||
+       absl::int128(*state.current_value) + parameters.increment != position.last_value);
+  TRY(confirm_pending_assignment(log, sequence, parameters, newest.schema_version,
+                                 reserves_block ? std::optional(position) : std::nullopt));
   if (!TRY(log.repeat_assignment(position))) {
     // No rollback undoes the assignment, so position must not come from undecided or stale rows.
     if (context_.row_waiter != nullptr) TRY(context_.row_waiter->prepare_side_effect());

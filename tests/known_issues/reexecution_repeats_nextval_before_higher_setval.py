@@ -1,4 +1,4 @@
-"""SCH9, LCK10: a re-execution repeats an id if one statement calls both nextval and setval.
+"""SCH9, LCK10: an id repeats if one statement calls nextval and a higher setval.
 
 That statement counts as the reservation of a block, so its re-execution keeps the value although a
 load under LOCK TABLE has stored it. PostgreSQL makes the load wait, and stores 3 distinct ids.
@@ -17,7 +17,7 @@ SCHEMA = """
     CREATE TABLE parcels (id bigserial, origin text);
     INSERT INTO parcels (origin) VALUES ('first')"""
 INSERT = "INSERT INTO parcels VALUES (nextval('parcels_id_seq'), 'depot')"
-SETVAL = "SELECT setval('parcels_id_seq', max(id)) FROM"
+SETVAL = "SELECT setval('parcels_id_seq', max(id) + 1) FROM"
 COMBINED_STATEMENT = f"WITH inserted AS ({INSERT} RETURNING id) {SETVAL} inserted"
 SEPARATE_STATEMENTS = f"{INSERT}; {SETVAL} parcels"
 LOAD = f"""
