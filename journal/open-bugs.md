@@ -12,19 +12,19 @@ the [known issues](../README.md#known-issues) group them in the same way. No fix
 - `upgraded_regproc_value_is_not_found.py`
 - `restored_view_reads_system_table.py`
 - `restore_rejects_cyclic_definitions.py`
+- `losing_row_lock_holder_moves_sequence_back.py`
+- `reexecution_repeats_nextval_before_higher_setval.py`
+- `computed_sequence_block_overlaps_other_range.py`
+- `row_variable_misses_default_after_truncate.py`
+- `pooled_iso_client_inherits_date_order.py`, `pooled_startup_mdy_counts_as_choice.py`
 - `disconnected_lock_holder_passes_reader.py`
 - `second_schema_change_misses_violation.py`
 - `alter_sequence_passes_open_nextval.py`
 - `read_committed_readers_see_opposite_orders.py`
-- `row_variable_misses_default_after_truncate.py`
 - `selected_field_ignores_column_collation.py`, `cast_to_name_selects_c_collation.py`
 - `concatenated_domain_array_keeps_literal.py`
 - `feed_alternates_definitions_after_plain_rename.py`
 - `on_conflict_matches_index_by_legacy_rules.py`
-- `pooled_iso_client_inherits_date_order.py`, `pooled_startup_mdy_counts_as_choice.py`
-- `losing_row_lock_holder_moves_sequence_back.py`
-- `reexecution_repeats_nextval_before_higher_setval.py`
-- `computed_sequence_block_overlaps_other_range.py`
 - `log_catch_up_uses_disk_reserve.py`
 - `lock_waiter_hangs_behind_undecided_request.py`
 - `polling_with_two_calls_never_ends.py`, `polling_with_deadline_variable_never_ends.py`
