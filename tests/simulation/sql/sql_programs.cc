@@ -80,8 +80,23 @@ Result<void> change_child(SqlClient& client, const SqlDataset& dataset) {
       "RETURNING child_path || '/' || id, 1",
       "DELETE FROM children WHERE parent_code = {} AND path LIKE '%1' RETURNING path, -1"};
   const std::size_t code = client.random.draw_index(dataset.code_count);
-  return run_write(client,
-                   fmt::format(fmt::runtime(client.random.draw_element(kStatements)), code));
+  const std::string_view statement = client.random.draw_element(kStatements);
+  const std::size_t transaction_id = client.history.transactions.size();
+  Result<void> result = run_write(client, fmt::format(fmt::runtime(statement), code));
+  // The foreign key of notes is deferred, so nothing locks the child before COMMIT. As in
+  // PostgreSQL, the check then sees a deletion that has committed since the INSERT.
+  const bool may_lose_child =
+      statement.starts_with("INSERT INTO notes") && client.waits && client.is_read_committed;
+  if (result || !may_lose_child || result.error()->code != ErrorCode::kForeignKeyViolation)
+    return result;
+  // The INSERT must have returned its notes, and the path of a deleted child never returns.
+  const Quantities notes = client.history.transactions.at(transaction_id).changes;
+  for (const auto& [name, quantity] : notes) {
+    const Transcript count = TRY(client.query(fmt::format(
+        "SELECT count(*) FROM children WHERE path = '{}'", name.substr(0, name.rfind('/')))));
+    if (count.at(0) == "0") return {};
+  }
+  return result;
 }
 
 // --- A sharded index ---
