@@ -85,6 +85,7 @@ related bug. The confirmed open bugs are the [known issues](../README.md#known-i
 - With 19,500 table versions of 0.4.0, a lagging consumer's poll of its slot takes 1.6 s.
 - After a salvage, `setval(s, greatest(last_value, max(id)))` exhausts a short sequence.
 - The default of a parameter accepts a `regproc` that does not exist.
+- Two cycles in one recorded history: a transaction that did not wait passed a waiting session's row lock, and rolled back without `40001`. They were classified from the record only.
 
 ## From reading the code
 
