@@ -85,6 +85,16 @@ The services figures are about those of `ee17a597`, so the later fixes cost that
 | `services`, closed loop | Commits/s | 17,803; 18,240; 17,463 | 13,551; 14,079; 13,522 |
 | `application`, closed loop | Commits/s | 13,357; 14,816; 14,782 | 13,618; 13,809; 13,468 |
 
+Commit `425b0d5f` adds the implicit table locks, and the checks of sequences and row values. No run waited over 16 s for the host's CPUs.
+The services mix loses 22% by the medians, as before.
+
+| Mix | | Release 0.4.0 | `425b0d5f` |
+|---|---|---|---|
+| `services` at 8,000/s | p99 ms | 73; 22; 23 | 43; 89; 46 |
+| | Retries | 1,668; 1,080; 1,041 | 2,593; 3,496; 2,682 |
+| `services`, closed loop | Commits/s | 15,977; 16,966; 16,172 | 12,649; 12,037; 12,916 |
+| `application`, closed loop | Commits/s | 13,906; 12,810; 14,024 | 13,860; 13,145; 13,697 |
+
 The rest of this page describes the design of release 0.4.0. Only its moves of the snapshot remain.
 
 ## Problem
